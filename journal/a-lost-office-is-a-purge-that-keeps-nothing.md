@@ -32,7 +32,7 @@ So the log is closed through C − 1. No twin minds that a close goes back, sinc
 
 ## What it does not do
 - It uses no backup by itself. The design had answers from an older backup carry `written_off` until a snapshot came. `salvage` prints that backup as a snapshot instead, so stale rows are the operator's choice, and no answer has a label.
-- A reader is run again from its progress, so it needs the facts of the outage. If those have expired, it stays suspended. Expiry would have to wait for readers while the office is lost, which is what N59 forbids for an office that is only off. That was not tried. This and the millisecond are known bugs in `LostOfficeTest`.
+- A reader is run again from its progress, so it needs the facts of the outage. [Expiry waits for it](bugs/facts-expired-while-the-office-was-lost.md), but only once a member has told of the loss. That and the millisecond are known bugs in `LostOfficeTest`.
 - A close that only a question had seen, and no twin, is not known.
 - Like a write-off, it ends the fleet's being replayable.
 

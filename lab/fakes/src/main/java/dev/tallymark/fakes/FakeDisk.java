@@ -4,6 +4,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.Erasure;
 import dev.tallymark.node.Permit;
 import dev.tallymark.node.Scratch;
 import dev.tallymark.node.Space;
@@ -325,7 +326,7 @@ public final class FakeDisk {
       }
 
       @Override
-      public void eraseDeleted(boolean alsoSingleAnswers) {
+      public void eraseDeleted(Erasure erasure) {
         erasures++;
       }
 

@@ -205,7 +205,6 @@ class LostOfficeTest {
   }
 
   @Test
-  @KnownBug("could not find the following elements")
   void aReaderOutlastsAnOutageThatIsLongerThanTheRetention() {
     fleet.retain(16_000);
     Deployment tiers = deployAfter(0, "tiers", TIERS);
@@ -222,6 +221,45 @@ class LostOfficeTest {
     rest();
 
     assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "new"));
+    fleet.nodes.world.run(300_000);
+    assertThat(expiredThrough()).isGreaterThanOrEqualTo(15_000);
+  }
+
+  @Test
+  @KnownBug("could not find the following elements")
+  void andOneInWhichNoMemberWasThereToTellOfTheLoss() {
+    fleet.retain(16_000);
+    Deployment tiers = deployAfter(0, "tiers", TIERS);
+    fleet.close(10_000, "d000", "d001", OFFICE);
+    rest();
+    site(OFFICE).forEach(member -> fleet.nodes.member(member).crash());
+    fleet.send("booked", "p", "d000", 15_000L, "ann");
+    fleet.close(100_000, "d000", "d001");
+    rest();
+    lose(null);
+
+    acceptLoss(List.of("office-a"));
+    new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
+    fleet.close(100_000, OFFICE);
+    rest();
+
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "new"));
+  }
+
+  @Test
+  void aLostOfficeWithNoReaderHoldsNoExpiry() {
+    fleet.retain(16_000);
+    deployAfter(0, "seen", SEEN);
+    lose(null);
+    fleet.send("booked", "p", "d000", 15_000L, "ann");
+    fleet.close(100_000, "d000", "d001");
+    rest();
+
+    assertThat(expiredThrough()).isGreaterThanOrEqualTo(15_000);
+  }
+
+  private long expiredThrough() {
+    return fleet.nodes.catalog.fleet().retention().expiredThrough();
   }
 
   @Test

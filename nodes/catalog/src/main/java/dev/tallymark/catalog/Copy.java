@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.Erasure;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.VersionGap;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -55,6 +57,10 @@ final class Copy {
   private final SourceItems sources;
   private Fleet fleet;
   private long refused;
+
+  /** Since its last erasure. It cannot tell for the time before its start. */
+  private boolean mayHaveHadAQuestion = true;
+
   private List<Long> refusedIds = List.of();
   private Optional<String> trouble = Optional.empty();
 
@@ -231,8 +237,19 @@ final class Copy {
         recent.removeFirst().items().keySet().forEach(recentByItem::remove);
       }
     }
+    eraseQuestions(next);
     fleet = next;
     List.copyOf(watchers).forEach(watcher -> watcher.accept(next));
+  }
+
+  /** A question may name a customer who is erased. A tally node's own erasures cover that. */
+  private void eraseQuestions(Fleet next) {
+    if (isOfADepot()
+        && mayHaveHadAQuestion
+        && next.retention().erasableThrough() > fleet.retention().erasableThrough()) {
+      disk.eraseDeleted(Erasure.CATALOG);
+      mayHaveHadAQuestion = !QuestionName.among(next).isEmpty();
+    }
   }
 
   /**
@@ -303,6 +320,7 @@ final class Copy {
   }
 
   private void save(Delta delta) {
+    mayHaveHadAQuestion |= delta.programNames().stream().anyMatch(QuestionName::isQuestion);
     var batch = new Batch();
     if (delta.isWhole()) {
       batch.deletePrefix(ITEMS);

@@ -4,6 +4,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.PlanBodies;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import io.microraft.statemachine.StateMachine;
@@ -34,6 +35,7 @@ final class LedgerMachine implements StateMachine {
   private final LongFunction<List<Image.Entry>> entriesAfter;
   private Ledger ledger;
   private long applied;
+  private boolean mayHaveAQuestion = true;
   private Reach atStart = new Reach(0, 0, 0);
 
   /** {@code doubt} is present if this voter may have lost changes. */
@@ -70,7 +72,7 @@ final class LedgerMachine implements StateMachine {
     var in = new In((byte[]) operation);
     var outcome = Catalog.Outcome.ALREADY_SO;
     switch (in.octet()) {
-      case PROPOSAL -> outcome = ledger.apply(Proposal.read(in));
+      case PROPOSAL -> outcome = apply(Proposal.read(in));
       case NEW_LEADER -> begin(in);
       case NEW_LEADER_IN_DOUBT -> beginWith(new Change.SkipVersions(in.natural(), false), in);
       case NEW_LEADER_ON_DOUBTFUL_DISKS ->
@@ -82,6 +84,19 @@ final class LedgerMachine implements StateMachine {
       default -> {}
     }
     committed.accept(ledger.fleet());
+    return outcome;
+  }
+
+  /** A question may name a customer who is erased, so it leaves the log with the next purge. */
+  private Catalog.Outcome apply(Proposal proposal) {
+    long erasable = ledger.fleet().retention().erasableThrough();
+    mayHaveAQuestion |=
+        proposal.change() instanceof Change.AddProgram add && QuestionName.isQuestion(add.name());
+    Catalog.Outcome outcome = ledger.apply(proposal);
+    if (mayHaveAQuestion && ledger.fleet().retention().erasableThrough() > erasable) {
+      snapshots.owe();
+      mayHaveAQuestion = !QuestionName.among(ledger.fleet()).isEmpty();
+    }
     return outcome;
   }
 

@@ -38,7 +38,7 @@ public final class Mandate {
       case Change.ChangePair pair -> isAt(fleet, node, pair.depot());
       case Change.ReportOldCopy report -> isAt(fleet, node, report.depot());
       case Change.ClearOldCopy clear -> isAt(fleet, node, clear.depot());
-      case Change.LoseReferences _, Change.ReportEndedRows _ ->
+      case Change.LoseReferences _, Change.ReportEndedRows _, Change.ReportLostOffice _ ->
           fleet.office().filter(office -> office.nodes().contains(node)).isPresent();
       case Change.ReportRestore report -> isAt(fleet, node, report.depot());
       case Change.ReportEndedFacts report -> isAt(fleet, node, report.depot());

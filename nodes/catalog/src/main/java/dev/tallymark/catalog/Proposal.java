@@ -85,6 +85,7 @@ record Proposal(long id, long basis, Change change, Rules rules) {
           Change.ReportTail _,
           Change.ReportRestore _,
           Change.LoseReferences _,
+          Change.ReportLostOffice _,
           Change.ReportEndedRows _,
           Change.ReportEndedFacts _,
           Change.ReportDeadlines _,

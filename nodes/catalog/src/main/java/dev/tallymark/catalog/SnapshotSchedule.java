@@ -19,6 +19,21 @@ final class SnapshotSchedule {
   private long snapshotBytes;
   private long appliedIndex;
   private long entryBytes;
+  private boolean isOwed;
+  private boolean wantsPadding;
+
+  /** The entries so far must leave the log, however few and small they are. */
+  void owe() {
+    isOwed = true;
+    wantsPadding = true;
+  }
+
+  /** How many empty entries a leader must add, so that every voter can take what it owes. */
+  int takePadding() {
+    int entries = wantsPadding ? 2 * FEWEST_ENTRIES : 0;
+    wantsPadding = false;
+    return entries;
+  }
 
   void applied(long index, int bytes) {
     appliedIndex = index;
@@ -29,11 +44,13 @@ final class SnapshotSchedule {
     snapshotIndex = index;
     snapshotBytes = bytes;
     entryBytes = 0;
+    isOwed = false;
   }
 
   boolean isDue() {
     return appliedIndex - snapshotIndex >= FEWEST_ENTRIES
         && MOST_ENTRIES - appliedIndex % MOST_ENTRIES >= FEWEST_ENTRIES
-        && snapshotBytes <= Math.max(SMALL_BYTES, SNAPSHOT_BYTES_PER_ENTRY_BYTE * entryBytes);
+        && (isOwed
+            || snapshotBytes <= Math.max(SMALL_BYTES, SNAPSHOT_BYTES_PER_ENTRY_BYTE * entryBytes));
   }
 }

@@ -350,9 +350,19 @@ final class Voter implements Transport {
   }
 
   private void snapshotIfDue(RaftNode node) {
+    int padding = snapshots.takePadding();
+    if (node.getLocalEndpoint().equals(node.getTerm().getLeaderEndpoint())) {
+      for (int entry = 0; entry < padding; entry++) {
+        turns.take(() -> pad(node));
+      }
+    }
     if (snapshots.isDue()) {
       turns.take(node::takeSnapshot);
     }
+  }
+
+  private static void pad(RaftNode node) {
+    var _ = node.replicate(LedgerMachine.nothing());
   }
 
   private static void checkAlive(RaftNode raft) {

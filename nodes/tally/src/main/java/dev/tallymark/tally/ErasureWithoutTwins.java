@@ -1,6 +1,7 @@
 package dev.tallymark.tally;
 
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.Erasure;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.seal.Time;
 
@@ -24,7 +25,7 @@ final class ErasureWithoutTwins {
     if (purged > erasedThrough
         && fleet.everyShard().stream().noneMatch(shard -> shard.twins().contains(node))) {
       erasedThrough = purged;
-      disk.eraseDeleted(fleet.retention().answersMillis().isPresent());
+      disk.eraseDeleted(Erasure.atATallyNode(fleet.retention()));
     }
   }
 }

@@ -53,13 +53,8 @@ public interface Disk {
   /** Calls back, later and on the node's thread, once every batch written so far is durable. */
   void sync(Runnable done);
 
-  /**
-   * What has been deleted so far is to leave the files soon, and not only the reads.
-   *
-   * @param alsoSingleAnswers if not, it need only be whole ranges of answers, which spares a
-   *     rewrite of all the others
-   */
-  default void eraseDeleted(boolean alsoSingleAnswers) {}
+  /** What has been deleted so far is to leave the files soon, and not only the reads. */
+  default void eraseDeleted(Erasure erasure) {}
 
   /** About how much of the disk its keys and values take. */
   default long bytes() {

@@ -5,6 +5,7 @@ import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.Entry;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.Erasure;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.In;
@@ -384,7 +385,7 @@ public final class Log {
 
   private void rebase(Base next, Batch batch) {
     if (next.wholeFrom() > next.prefix().position()) {
-      disk.eraseDeleted(true);
+      disk.eraseDeleted(Erasure.ALL);
     }
     base = next;
     recent.clear();

@@ -5,6 +5,7 @@ import dev.tallymark.engine.ReferenceRow;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
+import dev.tallymark.node.Erasure;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
@@ -268,7 +269,7 @@ public final class ReferenceIndex {
         }
         byte[] counts = IndexKeys.REFERENCE_COUNTS.key(stream).toBytes();
         boolean isLast = unpurged(stream, through, due.size() + 1).size() == due.size();
-        disk.eraseDeleted(true);
+        disk.eraseDeleted(Erasure.ALL);
         disk.write(
             isLast
                 ? batch.deleteRange(counts, Space.after(countPrefix(stream, through).toBytes()))

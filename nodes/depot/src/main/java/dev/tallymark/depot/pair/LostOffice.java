@@ -12,6 +12,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.QuestionName;
+import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.SeenPoints;
@@ -101,10 +102,16 @@ final class LostOffice {
 
   /** To be called often, while this is a member and neither member's copy will do. */
   void tick() {
-    if (!self.site().isOffice()
-        || self.site().log().isEmpty()
-        || self.host.disk().permit() != Permit.REFERENCES_LOST
-        || awaitsCatalog) {
+    if (!self.site().isOffice() || self.site().log().isEmpty() || awaitsCatalog) {
+      return;
+    }
+    Retention retention = self.catalog.current().retention();
+    if (retention.factsMillis().isPresent() && !retention.isOfficeLost()) {
+      awaitsCatalog = true;
+      self.catalog.propose(new Change.ReportLostOffice(true), _ -> awaitsCatalog = false);
+      return;
+    }
+    if (self.host.disk().permit() != Permit.REFERENCES_LOST) {
       return;
     }
     if (round == SeenPoints.UNASKED) {

@@ -1,8 +1,10 @@
 package dev.tallymark.server.host;
 
+import dev.tallymark.node.Erasure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -17,10 +19,6 @@ final class PurgeSchedule {
   private static final String MARKER = "purged";
 
   private static final String ORDER = "to-purge";
-
-  private static final String ALL = "Deleted rows are to be purged from the files.\n";
-  private static final String BUT_SINGLE_ANSWERS =
-      "Deleted rows are to be purged from the files, but for single answers.\n";
 
   /** Deletions that come in a row share a purge, which waits until they have paused this long. */
   private static final long QUIET_MILLIS = 3_000;
@@ -49,8 +47,9 @@ final class PurgeSchedule {
   }
 
   /** A later order takes nothing back of an earlier one. */
-  synchronized void order(boolean alsoSingleAnswers) throws IOException {
-    Files.writeString(order, alsoSingleAnswers || isAllOrdered() ? ALL : BUT_SINGLE_ANSWERS);
+  synchronized void order(Erasure erasure) throws IOException {
+    Erasure widest = ordered().filter(earlier -> earlier.compareTo(erasure) > 0).orElse(erasure);
+    Files.writeString(order, widest.name());
     wantedBytes = 0;
   }
 
@@ -61,13 +60,19 @@ final class PurgeSchedule {
     return (isOrdered || isPeriodOver()) && freeBytes.getAsLong() >= wantedBytes;
   }
 
-  /** Of the purge that is due. */
-  synchronized boolean isOfSingleAnswers() {
-    return isPeriodOver() || isAllOrdered();
+  synchronized Erasure due() {
+    return isPeriodOver() ? Erasure.ALL : ordered().orElse(Erasure.ALL);
   }
 
-  private boolean isAllOrdered() {
-    return order.toFile().exists() && order.toFile().length() != BUT_SINGLE_ANSWERS.length();
+  /** An order that does not say how much, as after a power cut, is for all. */
+  private Optional<Erasure> ordered() {
+    try {
+      return order.toFile().exists()
+          ? Optional.of(Erasure.valueOf(Files.readString(order)))
+          : Optional.empty();
+    } catch (IOException | IllegalArgumentException _) {
+      return Optional.of(Erasure.ALL);
+    }
   }
 
   private boolean isPeriodOver() {
@@ -89,12 +94,12 @@ final class PurgeSchedule {
     }
   }
 
-  synchronized void done(boolean wasOfSingleAnswers) throws IOException {
+  synchronized void done(Erasure erasure) throws IOException {
     wantedBytes = 0;
     if (order.toFile().lastModified() == orderedAt) {
       Files.deleteIfExists(order);
     }
-    if (wasOfSingleAnswers) {
+    if (erasure == Erasure.ALL) {
       Files.writeString(marker, "Deleted rows were last purged when this file was written.\n");
     }
   }

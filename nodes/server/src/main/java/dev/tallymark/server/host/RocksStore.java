@@ -5,6 +5,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
+import dev.tallymark.node.Erasure;
 import dev.tallymark.node.Format;
 import dev.tallymark.node.Permit;
 import dev.tallymark.node.Scratch;
@@ -454,17 +455,17 @@ final class RocksStore implements Store {
   }
 
   @Override
-  public void eraseDeleted(boolean alsoSingleAnswers) {
+  public void eraseDeleted(Erasure erasure) {
     try {
-      purges.order(alsoSingleAnswers);
+      purges.order(erasure);
     } catch (IOException e) {
       throw new Failure(Failure.Kind.FULL, String.valueOf(e.getMessage()));
     }
   }
 
   private void purge() throws RocksDBException {
-    boolean isOfSingleAnswers = purges.isOfSingleAnswers();
-    var purge = new StorePurge(db, freeBytes, isOfSingleAnswers);
+    Erasure erasure = purges.due();
+    var purge = new StorePurge(db, freeBytes, erasure);
     flush();
     boolean isDone = purge.run();
     try (var force =
@@ -475,14 +476,16 @@ final class RocksStore implements Store {
         purges.awaitRoom(purge.wantedBytes());
         return;
       }
-      // One more change of the files, so that the office begins a manifest without the old ones.
-      byte[] head = Space.LOG.key().octet(0).toBytes();
-      db.compactRange(db.getDefaultColumnFamily(), head, head, force);
+      if (erasure == Erasure.ALL) {
+        // One more change of the files, so that the office begins a manifest without the old ones.
+        byte[] head = Space.LOG.key().octet(0).toBytes();
+        db.compactRange(db.getDefaultColumnFamily(), head, head, force);
+      }
       emptySyncMark();
       while (scratch.wipeFreedPage()) {
         // Others may take and give pages in between.
       }
-      purges.done(isOfSingleAnswers);
+      purges.done(erasure);
     } catch (IOException e) {
       throw new Failure(Failure.Kind.FULL, String.valueOf(e.getMessage()));
     }

@@ -4,6 +4,7 @@ import dev.tallymark.node.Batch;
 import dev.tallymark.node.DamagedStore;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
+import dev.tallymark.node.Erasure;
 import dev.tallymark.node.Permit;
 import dev.tallymark.node.Scratch;
 import dev.tallymark.storage.FileStore;
@@ -83,7 +84,7 @@ public interface Store extends AutoCloseable {
   long bytes();
 
   /** See {@link dev.tallymark.node.Disk#eraseDeleted}. A later {@link #tidy} does it. */
-  default void eraseDeleted(boolean alsoSingleAnswers) {}
+  default void eraseDeleted(Erasure erasure) {}
 
   /** Gives back the room of what has been deleted in bulk. May run beside the other calls. */
   default void tidy() {}

@@ -2,6 +2,7 @@ package dev.tallymark.server.host;
 
 import static java.util.Comparator.comparingInt;
 
+import dev.tallymark.node.Erasure;
 import dev.tallymark.node.Space;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -37,7 +38,7 @@ final class StorePurge {
 
   private final RocksDB db;
   private final LongSupplier freeBytes;
-  private final boolean isOfSingleAnswers;
+  private final Erasure erasure;
   private final long lastWrite;
   private final int lastLevel;
 
@@ -47,14 +48,10 @@ final class StorePurge {
 
   private long wantedBytes;
 
-  /**
-   * @param isOfSingleAnswers if not, answers are rewritten only where a whole range of them has
-   *     gone, such as a question's
-   */
-  StorePurge(RocksDB db, LongSupplier freeBytes, boolean isOfSingleAnswers) {
+  StorePurge(RocksDB db, LongSupplier freeBytes, Erasure erasure) {
     this.db = db;
     this.freeBytes = freeBytes;
-    this.isOfSingleAnswers = isOfSingleAnswers;
+    this.erasure = erasure;
     lastWrite = db.getLatestSequenceNumber();
     lastLevel = db.numberLevels() - 1;
   }
@@ -91,11 +88,20 @@ final class StorePurge {
     if (its == null || file.smallestSeqno() > lastWrite) {
       return false;
     }
-    if (!isOfSingleAnswers && isAnswer(file.smallestKey()) && isAnswer(file.largestKey())) {
+    if (erasure == Erasure.CATALOG && !spans(file, Space.CATALOG)) {
+      return false;
+    }
+    if (erasure != Erasure.ALL && isAnswer(file.smallestKey()) && isAnswer(file.largestKey())) {
       return its.getNumRangeDeletions() > 0;
     }
     // A file that has only moved down keeps the keys of its tombstones.
     return file.level() < lastLevel || its.getNumDeletions() > 0;
+  }
+
+  private static boolean spans(LiveFileMetaData file, Space space) {
+    byte[] first = space.key().toBytes();
+    return Arrays.compareUnsigned(file.smallestKey(), Space.after(first)) < 0
+        && Arrays.compareUnsigned(file.largestKey(), first) >= 0;
   }
 
   private static boolean isAnswer(byte[] key) {

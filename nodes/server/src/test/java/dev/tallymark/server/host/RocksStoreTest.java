@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tallymark.node.Batch;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.Disk.Failure;
+import dev.tallymark.node.Erasure;
 import dev.tallymark.node.Format;
 import dev.tallymark.node.Space;
 import dev.tallymark.seal.Out;
@@ -247,7 +248,7 @@ class RocksStoreTest {
 
   /** As if the deletions had paused. */
   private void purge(Store store) throws IOException {
-    store.eraseDeleted(true);
+    store.eraseDeleted(Erasure.ALL);
     Files.setLastModifiedTime(data.resolve("store/to-purge"), FileTime.fromMillis(1_000));
     store.tidy();
   }

@@ -3,6 +3,7 @@ package dev.tallymark.server.host;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.Erasure;
 import dev.tallymark.node.Space;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,21 +59,35 @@ class StorePurgeTest {
   void anOverwrittenStateGoesAndTheAnswersAreNotRewritten() throws Exception {
     byte[] state = value();
     db.put(key(Space.SHARD, 0), state);
-    assertThat(purge(Long.MAX_VALUE, true).run()).isTrue();
+    assertThat(purge(Long.MAX_VALUE, Erasure.ALL).run()).isTrue();
     List<String> answers = filesOfAnswers();
     db.put(key(Space.SHARD, 0), value());
     db.put(key(Space.ANSWERS, ANSWERS), value());
 
-    assertThat(purge(ANSWERS * VALUE_BYTES / 10, false).run()).isTrue();
+    assertThat(purge(ANSWERS * VALUE_BYTES / 10, Erasure.ALL_BUT_SINGLE_ANSWERS).run()).isTrue();
     assertThat(isInAFile(state)).isFalse();
     assertThat(filesOfAnswers()).hasSizeGreaterThan(1).containsAll(answers);
+  }
+
+  @Test
+  void theCatalogAloneCanBePurged() throws Exception {
+    byte[] question = value();
+    db.put(key(Space.CATALOG, 0), question);
+    assertThat(purge(Long.MAX_VALUE, Erasure.ALL).run()).isTrue();
+    List<String> answers = filesOfAnswers();
+    db.delete(key(Space.CATALOG, 0));
+    db.delete(key(Space.ANSWERS, 7));
+
+    assertThat(purge(Long.MAX_VALUE, Erasure.CATALOG).run()).isTrue();
+    assertThat(isInAFile(question)).isFalse();
+    assertThat(filesOfAnswers()).containsAll(answers);
   }
 
   @Test
   void aRangeOfAnswersGoesAllTheSame() throws Exception {
     db.deleteRange(key(Space.ANSWERS, 5), key(Space.ANSWERS, 9));
 
-    assertThat(purge(Long.MAX_VALUE, false).run()).isTrue();
+    assertThat(purge(Long.MAX_VALUE, Erasure.ALL_BUT_SINGLE_ANSWERS).run()).isTrue();
     assertThat(isInAFile(secret)).isFalse();
   }
 
@@ -80,14 +95,14 @@ class StorePurgeTest {
   void aMergeThatLacksTheRoomWaitsAndNoneIsRepeated() throws Exception {
     db.put(key(Space.ANSWERS, 7), value());
     db.put(key(Space.ANSWERS, ANSWERS - 1), value());
-    StorePurge cramped = purge(ANSWERS * VALUE_BYTES / 10, true);
+    StorePurge cramped = purge(ANSWERS * VALUE_BYTES / 10, Erasure.ALL);
     assertThat(cramped.run()).isFalse();
     assertThat(isInAFile(secret)).isTrue();
 
-    assertThat(purge(cramped.wantedBytes(), true).run()).isTrue();
+    assertThat(purge(cramped.wantedBytes(), Erasure.ALL).run()).isTrue();
     assertThat(isInAFile(secret)).isFalse();
     List<String> purged = filesOfAnswers();
-    assertThat(purge(0, true).run()).isTrue();
+    assertThat(purge(0, Erasure.ALL).run()).isTrue();
     assertThat(filesOfAnswers()).isEqualTo(purged);
   }
 
@@ -104,15 +119,15 @@ class StorePurgeTest {
         db.put(key, value());
       }
 
-      assertThat(purge(Long.MAX_VALUE, true).run()).isTrue();
+      assertThat(purge(Long.MAX_VALUE, Erasure.ALL).run()).isTrue();
       db.pauseBackgroundWork();
       assertThat(gone).isNotEmpty().noneMatch(this::isInAFile);
       db.continueBackgroundWork();
     }
   }
 
-  private StorePurge purge(long freeBytes, boolean isOfSingleAnswers) throws RocksDBException {
-    var purge = new StorePurge(db, () -> freeBytes, isOfSingleAnswers);
+  private StorePurge purge(long freeBytes, Erasure erasure) throws RocksDBException {
+    var purge = new StorePurge(db, () -> freeBytes, erasure);
     try (var waiting = new FlushOptions().setWaitForFlush(true)) {
       db.flush(waiting);
     }

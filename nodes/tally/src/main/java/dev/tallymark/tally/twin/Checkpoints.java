@@ -2,6 +2,7 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
+import dev.tallymark.node.Erasure;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
@@ -472,7 +473,7 @@ final class Checkpoints {
         store.naming(rows.files()));
     if (saving.purgedThrough > erasedThrough) {
       erasedThrough = saving.purgedThrough;
-      host.disk().eraseDeleted(evaluations.retention().answersMillis().isPresent());
+      host.disk().eraseDeleted(Erasure.atATallyNode(evaluations.retention()));
     }
     spentMillis += saving.draft.bytes() / PIECE_BYTES_PER_MILLI;
     room.saved(saves.savedBytes(), saves.savedStateBytes());

@@ -205,6 +205,9 @@ public sealed interface Change {
   /** A purge at the office has taken a row, so the tally nodes may have such rows too. */
   record ReportEndedRows() implements Change {}
 
+  /** Neither member of the office has its log, or it has served again for a while. */
+  record ReportLostOffice(boolean isLost) implements Change {}
+
   record ReportEndedFacts(String depot, EndedFacts ended) implements Change {}
 
   record ReportDeadlines(String depot, SiteDeadlines deadlines) implements Change {}

@@ -19,13 +19,16 @@ import java.util.stream.LongStream;
  * @param purgedThrough the same for the rows of references that were replaced or deleted by then,
  *     and for reads as of that time. It is no earlier, and may be later: a purge expires no fact.
  * @param hasEndedRows whether any purge has had a row to take. Until then no file is rewritten.
+ * @param isOfficeLost whether the office has found that it has no log. Its readers will be run
+ *     again from their progress, so no further fact expires while there are any.
  */
 public record Retention(
     OptionalLong factsMillis,
     OptionalLong answersMillis,
     long expiredThrough,
     long purgedThrough,
-    boolean hasEndedRows) {
+    boolean hasEndedRows,
+    boolean isOfficeLost) {
   public static final Retention FOR_EVER =
       new Retention(OptionalLong.empty(), OptionalLong.empty(), Time.NEVER);
 
@@ -37,20 +40,32 @@ public record Retention(
   }
 
   public Retention(OptionalLong factsMillis, OptionalLong answersMillis, long expiredThrough) {
-    this(factsMillis, answersMillis, expiredThrough, Time.NEVER, false);
+    this(factsMillis, answersMillis, expiredThrough, Time.NEVER, false, false);
   }
 
   Retention expiring(long through) {
-    return new Retention(factsMillis, answersMillis, through, purgedThrough, hasEndedRows);
+    return new Retention(
+        factsMillis, answersMillis, through, purgedThrough, hasEndedRows, isOfficeLost);
   }
 
   Retention purging(long through) {
     return new Retention(
-        factsMillis, answersMillis, expiredThrough, Math.max(purgedThrough, through), hasEndedRows);
+        factsMillis,
+        answersMillis,
+        expiredThrough,
+        Math.max(purgedThrough, through),
+        hasEndedRows,
+        isOfficeLost);
   }
 
   Retention withEndedRows() {
-    return new Retention(factsMillis, answersMillis, expiredThrough, purgedThrough, true);
+    return new Retention(
+        factsMillis, answersMillis, expiredThrough, purgedThrough, true, isOfficeLost);
+  }
+
+  Retention withOfficeLost(boolean isLost) {
+    return new Retention(
+        factsMillis, answersMillis, expiredThrough, purgedThrough, hasEndedRows, isLost);
   }
 
   /** Each rise of this time has the tally nodes rid their files of what they have deleted. */
@@ -114,7 +129,7 @@ public record Retention(
   }
 
   public Retention keeping(OptionalLong facts, OptionalLong answers) {
-    return new Retention(facts, answers, expiredThrough, purgedThrough, hasEndedRows);
+    return new Retention(facts, answers, expiredThrough, purgedThrough, hasEndedRows, isOfficeLost);
   }
 
   /**
@@ -147,8 +162,8 @@ public record Retention(
 
   public void write(Out out) {
     out.natural(factsMillis.orElse(0)).natural(answersMillis.orElse(0)).signed(expiredThrough);
-    if (purgedThrough > expiredThrough || hasEndedRows) {
-      out.signed(purgedThrough).flag(hasEndedRows);
+    if (purgedThrough > expiredThrough || hasEndedRows || isOfficeLost) {
+      out.signed(purgedThrough).flag(hasEndedRows).flag(isOfficeLost);
     }
   }
 
@@ -159,6 +174,7 @@ public record Retention(
         span(in.natural()),
         in.signed(),
         in.hasMore() ? in.signed() : Time.NEVER,
+        in.hasMore() && in.flag(),
         in.hasMore() && in.flag());
   }
 
