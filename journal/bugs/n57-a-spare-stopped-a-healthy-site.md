@@ -15,4 +15,4 @@ Nor did we put the new test in the place of the old one everywhere. An owner tha
 
 **Cost.** One change of the catalog, and one new session of the pair, for each spare that is given up. For the first beats after a member's start, it does not yet call its spare ready. Neither was timed.
 
-**What is left.** If the line is cut within those 5 s and a member then restarts, the site still waits for the catalog. The pause of the tally nodes is [open](what-is-open-in-formats-11.md).
+**What is left.** If the line is cut within those 5 s and a member then restarts, the site still waits for the catalog. The pause of the tally nodes has [its own entry](n57-paused-tally-nodes-kept-a-rebooted-site-down.md).

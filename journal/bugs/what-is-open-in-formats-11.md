@@ -8,7 +8,7 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N53 | A returning tally node takes in its backlog faster than it works, and runs out of memory at each start. Its stand-ins follow | `ReturningNodeTest.theRowsThatItMissed…`, where the queue has a sound program stopped at that node alone. No test has the stand-ins |
 | N55 | A runaway blocks every checkpoint, so no fact expires until it is deleted | `RunawayBesideExpiryTest.andBesideARunaway` |
 | N55 | A backfill does the same while it lasts. `whole` comes too soon, and a checkpoint with over 256 MiB of postponed tuples cannot be read | none |
-| N57 | A pause of the other tally nodes keeps a rebooted site waiting for a dead one | `RestoredSiteTest.norDoesAPauseOfTheOther…` |
+| N57 | A pause of all the other tally nodes at once, of over 3 s, keeps a rebooted site waiting for a dead one | `RestoredSiteTest.norDoesAPauseOfTheOther…` |
 | N60 | An edit of a large state occupies a node's first thread | none |
 | N61 | A finished pickup that was due next year bars every change | `OrdinaryWorkAfterExpiryTest.aFinishedPickup…` |
 | N61 | A count of a state whose tuples all end is refused | `OrdinaryWorkAfterExpiryTest.aCountOfAState…` |

@@ -4,7 +4,8 @@
  *
  * Tally nodes see the log at any time while they are up, keep what they have seen, and tell the
  * others that are up. The site also reports its length. Nodes go down and come back, and then have
- * forgotten the reports. The site's machines reboot, which may also roll them back, and its processes
+ * forgotten the reports, but may take over another's, with all that this one has seen. A long pause
+ * is the same as being down. The site's machines reboot, which may also roll them back, and its processes
  * restart. Its hosts vouch for their stores again at any moment after a start.
  *
  * The property: a site that was not cut off as it decided serves only a log that has all that any
@@ -45,6 +46,16 @@ inline tell(other) {
      :: deaf[other] = true
      fi
   fi
+}
+
+#define mayTakeOver(other) (!down[_pid] && !down[other] && reported[_pid] == UNHEARD && reported[other] != UNHEARD)
+
+inline takeOver(other) {
+#ifndef BROKEN_WATCH_WITHOUT_ITS_NEWS
+  seen[_pid] = (seen[other] > seen[_pid] -> seen[other] : seen[_pid]);
+#endif
+  reported[_pid] = reported[other];
+  deaf[_pid] = deaf[other]
 }
 
 inline start() {
@@ -97,6 +108,8 @@ end:
        deaf[_pid] = false
      }
 #ifndef NO_NEWS
+  :: atomic { mayTakeOver((_pid + 1) % NODES) -> takeOver((_pid + 1) % NODES) }
+  :: atomic { mayTakeOver((_pid + 2) % NODES) -> takeOver((_pid + 2) % NODES) }
   :: atomic { serving && !down[_pid] && !lineDown -> reported[_pid] = length; deaf[_pid] = false }
 #endif
   :: atomic {

@@ -11,9 +11,12 @@ import dev.tallymark.depot.log.Streams;
 import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.fakes.Machine;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.Envelope;
 import dev.tallymark.node.Health;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
@@ -21,7 +24,9 @@ import dev.tallymark.node.fleet.KnownSchema;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.LogTail;
 import dev.tallymark.node.fleet.Priority;
+import dev.tallymark.node.link.HeardPoints;
 import dev.tallymark.seal.Time;
+import dev.tallymark.tally.TallyNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -695,13 +700,52 @@ class RestoredSiteTest {
   }
 
   @Test
-  @KnownBug("after a pause that lost no message")
-  void norDoesAPauseOfTheOtherWhileTheSiteIsOff() {
+  void norDoShortPausesOfTheOtherWhileTheSiteIsOff() {
+    switchOffBesideADeadNode();
+    for (int pause = 0; pause < 40; pause++) {
+      fleet.tally("t0").pause();
+      fleet.world.run(2_000);
+      fleet.tally("t0").resume();
+      fleet.world.run(100 + 30 * pause);
+    }
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThat(repliesToAScannerThatKeepsTrying()).allMatch(Depot.Acked.class::isInstance);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoLongPausesOrRestartsOfTheOthersInTurn(boolean restart) {
+    fleet = new ScriptedFleet(1, 3, 1);
+    switchOffBesideADeadNode();
+    for (String node : List.of("t0", "t2", "t0", "t2")) {
+      Machine<TallyNode> machine = fleet.tally(node);
+      Runnable mend = fleet.world.network().lose(message -> message.to().equals(node));
+      Runnable stop = restart ? machine::crash : machine::pause;
+      Runnable goOn = restart ? machine::start : machine::resume;
+      stop.run();
+      fleet.world.run(12_000);
+      mend.run();
+      goOn.run();
+      fleet.world.run(3_000);
+    }
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThat(repliesToAScannerThatKeepsTrying()).allMatch(Depot.Acked.class::isInstance);
+  }
+
+  private void switchOffBesideADeadNode() {
     backUp();
     fleet.tally("t1").crash();
     fleet.close(HOUR, "d000");
     fleet.world.run(30_000);
     site("d000").forEach(member -> fleet.member(member).powerCut());
+  }
+
+  @Test
+  @KnownBug("after a pause that lost no message")
+  void norDoesAPauseOfTheOtherWhileTheSiteIsOff() {
+    switchOffBesideADeadNode();
     fleet.tally("t0").pause();
     fleet.world.run(12_000);
     fleet.tally("t0").resume();
@@ -737,6 +781,39 @@ class RestoredSiteTest {
     fleet.world.run(1_000);
     mend.run();
     fleet.tally("t0").resume();
+    site("d000").forEach(member -> fleet.member(member).start());
+
+    assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);
+  }
+
+  @Test
+  void norByAWatchThatWasHandedOverBeforeItStoodStill() {
+    FakeDisk.Copy old = backUp();
+    var handedOver = new ArrayList<Envelope>();
+    fleet
+        .world
+        .network()
+        .tap(
+            sent -> {
+              if (sent.topic() == Topic.POINTS && sent.to().equals("t0")) {
+                HeardPoints.decode(sent.body()).watch().ifPresent(_ -> handedOver.add(sent));
+              }
+            });
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+    fleet.world.run(5_000);
+    List<Envelope> stale = List.copyOf(handedOver);
+    assertThat(stale).isNotEmpty();
+    fleet.tally("t0").pause();
+    Runnable mend = fleet.world.network().lose(message -> message.to().equals("t0"));
+    fleet.close(2 * HOUR, "d000");
+    fleet.world.run(15_000);
+    fleet.tally("t1").crash();
+    site("d000").forEach(member -> fleet.member(member).restore(old));
+    fleet.world.run(1_000);
+    mend.run();
+    fleet.tally("t0").resume();
+    stale.forEach(fleet.world.network()::replay);
     site("d000").forEach(member -> fleet.member(member).start());
 
     assertThat(repliesToAScannerThatKeepsTrying()).noneMatch(Depot.Acked.class::isInstance);

@@ -26,7 +26,8 @@ class RebootModelTest {
         "FORGET_DOUBT",
         "KEEP_OLD_REPLIES",
         "TRUST_ANY_REPORT",
-        "WATCH_THROUGH_A_RESTART"
+        "WATCH_THROUGH_A_RESTART",
+        "WATCH_WITHOUT_ITS_NEWS"
       })
   void withoutAnyOneRuleItDoes(String rule) {
     assertThat(Spin.check("reboot.pml", "BROKEN_" + rule).report())

@@ -3,17 +3,20 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
-import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.HeardCloses;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.HeardPoints;
 import dev.tallymark.node.link.SeenPoints;
 import dev.tallymark.seal.Time;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Keeps the {@link FurthestPoints} of all twins at every tally node. Answers outlive the twins that
@@ -23,52 +26,46 @@ public final class SharedPoints {
   /** Makes up for lost messages, and finds out a site that went back while this node was away. */
   private static final long REPEAT_MILLIS = 10_000;
 
-  /** A timer this late shows that the process stood still, and so may have missed some news. */
-  private static final long BREAK_MILLIS = 1_000;
-
   /** What the sites have themselves said of their logs. */
   public interface Reports {
     Optional<Long> committedSince(String depot, long steadyMillis);
   }
 
-  private final Reports reports;
   private final Host host;
   private final Catalog catalog;
-
   private final KnownPoints known;
-
-  // Steady times.
-  private long unbrokenSince;
-  private long repeatDue;
+  private final SiteWatch watch;
 
   public SharedPoints(Host host, Catalog catalog, KnownPoints known, Reports reports) {
     this.known = known;
-    this.reports = reports;
-    unbrokenSince = repeatDue = host.clock().steadyMillis();
     this.host = host;
     this.catalog = catalog;
+    watch = new SiteWatch(host, reports, this::askOthers);
     host.network().listen(Topic.SEEN, this::receiveFromSite);
     host.network().listen(Topic.POINTS, this::receiveFromTally);
-    tellEveryone(true);
+    watch.start();
+    tellEveryone();
   }
 
-  private void tellEveryone(boolean asks) {
-    Fleet fleet = catalog.current();
-    byte[] all = new HeardPoints(asks, known.all()).encode();
-    fleet.tallies().stream()
-        .filter(node -> !node.equals(host.name()))
-        .forEach(node -> host.network().send(node, Topic.POINTS, all));
-    fleet.sites().values().stream()
+  private void tellEveryone() {
+    byte[] all = HeardPoints.telling(known.all()).encode();
+    others().forEach(node -> host.network().send(node, Topic.POINTS, all));
+    catalog.current().sites().values().stream()
         .filter(site -> !site.isWrittenOff() && known.of(site.depot()).point().position() > 0)
         .forEach(site -> tell(site.owner(), site, SeenPoints.UNASKED));
-    unbrokenSince = unbrokenSince();
-    repeatDue = host.clock().steadyMillis() + REPEAT_MILLIS;
-    host.clock().after(REPEAT_MILLIS, () -> tellEveryone(false));
+    host.clock().after(REPEAT_MILLIS, this::tellEveryone);
   }
 
-  private long unbrokenSince() {
-    long now = host.clock().steadyMillis();
-    return now - repeatDue > BREAK_MILLIS ? now + 1 : unbrokenSince;
+  private void askOthers(long round) {
+    var asked = new HeardPoints.Watch(round, new TreeMap<>());
+    byte[] question = new HeardPoints(true, List.of(), Optional.of(asked)).encode();
+    others()
+        .filter(node -> !watch.hasAnswered(node))
+        .forEach(node -> host.network().send(node, Topic.POINTS, question));
+  }
+
+  private Stream<String> others() {
+    return catalog.current().tallies().stream().filter(node -> !node.equals(host.name()));
   }
 
   private void receiveFromTally(String from, byte[] body) {
@@ -76,7 +73,12 @@ public final class SharedPoints {
       HeardPoints message = HeardPoints.decode(body);
       known.learn(message.points(), host.disk());
       if (message.asks()) {
-        host.network().send(from, Topic.POINTS, HeardPoints.telling(known.all()).encode());
+        Set<String> depots = catalog.current().sites().keySet();
+        var handed = message.watch().map(asked -> watch.handOver(asked.round(), depots));
+        host.network()
+            .send(from, Topic.POINTS, new HeardPoints(false, known.all(), handed).encode());
+      } else {
+        message.watch().ifPresent(handed -> watch.takeOver(from, handed));
       }
     }
   }
@@ -103,7 +105,7 @@ public final class SharedPoints {
   private void tell(String node, Site site, long round) {
     LogPoint point = known.of(site.depot()).point();
     var told = SeenPoints.telling(round, Map.of(site.depot(), point));
-    Optional<Long> watched = reports.committedSince(site.depot(), unbrokenSince());
+    Optional<Long> watched = watch.watchedFrom(site.depot());
     if (round == SeenPoints.UNASKED) {
       send(node, told);
       return;

@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * @param round names a question, and the reply to it
  * @param tallies in a reply to a site, the tally nodes that the sender knows of
  * @param watchedFrom in such a reply, a length that the site reported to be committed. The sender
- *     has run without a break since, so it was told what others saw later.
+ *     has watched without a break since, so it was told what others saw later.
  * @param horizon in such a reply, the greatest close of the site that a twin has heard
  * @param present in a reply to the office, how far half of the depots have been heard to close
  */
