@@ -121,9 +121,10 @@ final class ChangeChecker {
       if (chain.retention().stream()
           .noneMatch(
               kept ->
-                  readsAllHistory(step)
+                  readsAllHistory(step, step.beginning().from())
                       || listsALongerWait(step, kept)
-                      || (readsAllHistory(refusal.old()) && mayLoseAnOpenWait(refusal, kept))
+                      || (readsAllHistory(refusal.old(), step.beginning().from())
+                          && mayLoseAnOpenWait(refusal, kept))
                       || changesTheLatenessOfAnOpenWait(refusal, kept)
                       || isSuspendedBeforeADeadline(refusal, kept))) {
         breaches.add(
@@ -161,22 +162,11 @@ final class ChangeChecker {
     }
   }
 
-  /** No retention is long enough for a wait that has no beginning. With no row, it may have one. */
-  private static boolean readsAllHistory(Step step) {
+  /** No retention is long enough for a wait that has no beginning. */
+  private static boolean readsAllHistory(Step step, long at) {
     Version version = Version.of(step.version(), step.beginning());
-    for (String output : step.version().oracle().outputs()) {
-      var alone = new Succession(List.of(version), output);
-      WaitBounds waits = version.model().waitsOf(output);
-      boolean reachesBack =
-          alone.rows(0).isEmpty()
-              ? waits.mayReadBefore(List.of(), WaitBounds.LONG_AGO)
-              : alone.rows(0).stream()
-                  .anyMatch(row -> alone.mayReadBefore(0, row, WaitBounds.LONG_AGO));
-      if (reachesBack) {
-        return true;
-      }
-    }
-    return false;
+    return step.version().oracle().outputs().stream()
+        .anyMatch(output -> version.model().waitsOf(output).mayLookBack(at, WaitBounds.LONG_AGO));
   }
 
   /** With another lateness, the old version's open waits say nothing of the late facts. */

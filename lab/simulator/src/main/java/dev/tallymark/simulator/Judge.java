@@ -396,6 +396,10 @@ final class Judge {
     return models.mayPutOffATotal(source, output);
   }
 
+  boolean mayLengthenWindows(String source, String output) {
+    return models.mayLengthenWindows(source, output);
+  }
+
   private boolean waitsForItsVersion(Tally.Answer answer) {
     return answer.stamp() == Time.NEVER
         || answer.catchUp()

@@ -40,7 +40,8 @@ final class NewVersions {
       Pattern.compile("from (?:the beginning|(-?\\d+)) on, but those of (\\S+) .*are written off");
 
   private static final Pattern NUMBER = Pattern.compile("(?<![\\w.\"])\\d{1,2}(?![\\d\"]|\\.\\d)");
-  private static final Pattern TOTALS = Pattern.compile("^the (?:totals|windows) of `(\\w+)`");
+  private static final Pattern TOTALS = Pattern.compile("^the totals of `(\\w+)`");
+  private static final Pattern WINDOWS = Pattern.compile("^the windows of `(\\w+)`");
   private static final Pattern FORGOTTEN =
       Pattern.compile("gave up to (-?\\d+), but those answers");
   static final long FIRST_ADDING_SEED = 8_000_000;
@@ -258,9 +259,12 @@ final class NewVersions {
   /** Longer windows bar only a time that the caller has named, unless they never begin together. */
   private boolean putsOffATotal(String name, String reason, String source, OptionalLong at) {
     Matcher totals = TOTALS.matcher(reason);
+    Matcher windows = WINDOWS.matcher(reason);
     return totals.find()
-        && (at.isPresent() || !reason.contains("Give the `start`"))
-        && judgesOf(name).anyMatch(judge -> judge.mayPutOffATotal(source, totals.group(1)));
+        ? judgesOf(name).anyMatch(judge -> judge.mayPutOffATotal(source, totals.group(1)))
+        : windows.find()
+            && (at.isPresent() || !reason.contains("Give the `start`"))
+            && judgesOf(name).anyMatch(judge -> judge.mayLengthenWindows(source, windows.group(1)));
   }
 
   private Stream<Judge> judgesOf(String name) {

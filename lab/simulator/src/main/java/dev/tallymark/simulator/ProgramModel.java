@@ -174,6 +174,10 @@ final class ProgramModel {
         output, _ -> !oracle.derivations(List.of(), Time.NEVER).waitsOf(output).totals().isEmpty());
   }
 
+  boolean showsItsGroups(String output) {
+    return oracle.derivations(List.of(), Time.NEVER).waitsOf(output).showsItsGroups();
+  }
+
   Map<String, List<List<Object>>> statics() {
     return statics;
   }

@@ -21,6 +21,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * were put, and their times.
  */
 final class VersionModels {
+  private static final Pattern WINDOW = Pattern.compile("(?:tick\\(|bucket\\([^,]*, |[/%] )(\\d+)");
+
   private record Meaning(
       String source, int schemaRevision, Map<String, List<List<Object>>> statics) {}
 
@@ -121,7 +124,10 @@ final class VersionModels {
         .anyMatch(one -> one.version().number() == number && one.mayGive(row, asCatchUp));
   }
 
-  /** Whether some version shows a total there, for which that text may wait longer. */
+  /**
+   * Whether some version shows a total there without all of its group, and that text may wait
+   * longer for it.
+   */
   boolean mayPutOffATotal(String source, String output) {
     return history().stream()
         .anyMatch(
@@ -129,9 +135,29 @@ final class VersionModels {
               ProgramModel old = of(one.number());
               return old.outputs().contains(output)
                   && old.mayBeAReport(output)
+                  && !old.showsItsGroups(output)
                   && model(one.withSource(source), one.from(), lastFleet())
                       .mayWaitLongerThan(old, output);
             });
+  }
+
+  /** Whether some version shows a total there, and that text has a longer bucket or tick. */
+  boolean mayLengthenWindows(String source, String output) {
+    List<Long> lengths = windowsIn(source);
+    return history().stream()
+        .filter(
+            one ->
+                of(one.number()).outputs().contains(output)
+                    && of(one.number()).mayBeAReport(output))
+        .map(one -> windowsIn(one.source()))
+        .anyMatch(
+            old ->
+                IntStream.range(0, Math.min(old.size(), lengths.size()))
+                    .anyMatch(i -> old.get(i) < lengths.get(i)));
+  }
+
+  private static List<Long> windowsIn(String source) {
+    return WINDOW.matcher(source).results().map(one -> Long.parseLong(one.group(1))).toList();
   }
 
   /** The part of a row that its version takes for a report's key, or else the whole row. */

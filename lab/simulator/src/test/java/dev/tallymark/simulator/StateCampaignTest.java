@@ -15,6 +15,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.oracle.Oracle;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.TallyNode;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,6 +32,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -135,6 +137,8 @@ class StateCampaignTest {
     private final List<Tally.Answer> given = new ArrayList<>();
 
     private final Map<Version, Set<List<Object>>> models = new HashMap<>();
+    private final Set<List<Object>> sinceTheRestart = new HashSet<>();
+    private @Nullable TallyNode heard;
     private Optional<String> cursor = Optional.empty();
 
     /** The tuples that were read at a progress. */
@@ -184,6 +188,22 @@ class StateCampaignTest {
         fleet.nodes.world.run(5_000);
         listen();
       }
+      List.of("t0", "t1", "t2").forEach(this::judgeWhatIsKept);
+    }
+
+    /** A new subscriber gets each change that is within the retention of that node's progress. */
+    private void judgeWhatIsKept(String node) {
+      List<Tally.Event> events = fleet.nodes.events(node, program, Optional.empty());
+      long progress = fleet.nodes.progressOf(node, program);
+      long oldest = answersExpire && progress != Time.NEVER ? progress - ANSWERS_KEPT : Time.NEVER;
+      assertThat(ScriptedFleet.rowsOf(events))
+          .as("what %s keeps at %d, of %s", node, progress, versions)
+          .doesNotHaveDuplicates()
+          .containsAll(
+              given.stream()
+                  .filter(answer -> oldest < answer.stamp() && answer.stamp() <= progress)
+                  .map(answer -> Values.decode(answer.values()))
+                  .toList());
     }
 
     /** In any weather. One that could not reach every node is made again in a calm. */
@@ -215,11 +235,19 @@ class StateCampaignTest {
       return outcome.getFirst();
     }
 
+    /** A row may come again only after its node has restarted, and then once. */
     private void listen() {
+      TallyNode node = fleet.nodes.tally("t0").node();
+      if (!node.equals(heard)) {
+        heard = node;
+        sinceTheRestart.clear();
+      }
       for (Tally.Event event : fleet.nodes.events("t0", program, cursor)) {
         cursor = Optional.of(event.cursor());
         if (event instanceof Tally.Answer answer) {
           given.add(answer);
+          List<Object> row = Values.decode(answer.values());
+          assertThat(sinceTheRestart.add(row)).as("%s is new, in %s", row, versions).isTrue();
         }
       }
     }
@@ -249,12 +277,15 @@ class StateCampaignTest {
       }
       listen();
       assertThat(hasEnded()).as("the end of %s", versions).isTrue();
-      // A subscriber whose node has restarted may be given a row again.
       Set<List<Object>> changes = rowsUpTo(Time.FOR_EVER);
       for (String node : List.of("t0", "t1", "t2")) {
         List<List<Object>> kept = fleet.nodes.answers(node, program);
         if (answersExpire) {
-          assertThat(kept).doesNotHaveDuplicates().isSubsetOf(changes);
+          var expired = new HashSet<>(rowsUpTo(horizon - ANSWERS_KEPT));
+          assertThat(kept)
+              .doesNotHaveDuplicates()
+              .isSubsetOf(changes)
+              .containsAll(changes.stream().filter(row -> !expired.contains(row)).toList());
         } else {
           assertThat(kept).containsExactlyInAnyOrderElementsOf(changes);
         }

@@ -7,10 +7,13 @@ import dev.tallymark.oracle.naive.WaitBounds;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -26,7 +29,6 @@ import java.util.stream.Stream;
 public record Succession(List<Version> versions, String output) {
   private static final int MOST_VERSIONS_BACK = 5;
   private static final long HALF_A_DAY = Duration.ofHours(12).toMillis();
-  private static final long LONGEST_DAY = Duration.ofHours(49).toMillis();
 
   public long from(int place) {
     return beginning(place).from();
@@ -123,9 +125,9 @@ public record Succession(List<Version> versions, String output) {
   }
 
   /**
-   * A row may show its time by any label. So one on a tick may come if it was final within the old
-   * version's wait after a tick, unless the old ticks had decided it. A total that shows no time
-   * may if it was final within the old look-back.
+   * One on a tick may come if it was final within the old version's wait after a tick, unless the
+   * old ticks had decided it. A total that shows its window by a label may if it was final within
+   * the old look-back.
    */
   private boolean isRecent(int old, int place, List<Object> row) {
     long at = from(place);
@@ -135,14 +137,16 @@ public record Succession(List<Version> versions, String output) {
       if ((old != place - 1 && from(old + 1) < at) || !way.finalTime().mayBeWithin(from(0), at)) {
         continue;
       }
-      long age = at - Math.min(at, way.finalTime().latest());
+      long finalAt = Math.min(at, way.finalTime().latest());
+      BooleanSupplier isWithinTheLookBack =
+          () -> finalAt == Event.NEVER || waits.mayLookBack(at, finalAt + 1);
       if (way.facts().isEmpty() && own.hasTicks() && !waits.hasDecidedOnTicks(row, at)) {
         long wait = waits.longestWaitAfterATick();
-        if (wait == Event.FOR_EVER ? isWithinTheLookBack(old, age) : age < wait) {
+        if (wait == Event.FOR_EVER ? isWithinTheLookBack.getAsBoolean() : at - finalAt < wait) {
           return true;
         }
       }
-      if (!own.totals().isEmpty() && mayShowNoTime(own) && isWithinTheLookBack(old, age)) {
+      if (own.showsAWindowByALabel() && isWithinTheLookBack.getAsBoolean()) {
         return true;
       }
     }
@@ -150,27 +154,8 @@ public record Succession(List<Version> versions, String output) {
   }
 
   /**
-   * Whether some row of that version may read a fact from so long before it is final. Rules with a
-   * zone from a table must allow, at each end, for a day of over two in some zone.
-   */
-  private boolean isWithinTheLookBack(int place, long age) {
-    long reach = age - (versions.get(place).text().contains("_of(") ? 2 * LONGEST_DAY : 0);
-    return rows(place).isEmpty()
-        || rows(place).stream()
-            .anyMatch(
-                row ->
-                    times(place, row)
-                        .anyMatch(
-                            time ->
-                                time.latest() == Event.FOR_EVER
-                                    || time.latest() == Event.NEVER
-                                    || needsAFactBefore(place, row, time.latest() - reach + 2)));
-  }
-
-  /**
-   * Whether a table with times is the first to list the row's names. Or an edit has dropped the
-   * wait on a fact with one of them, and the row rests on the last fact of its own kind with that
-   * name.
+   * Whether a table is the first to list the row's names with a deadline. Or an edit has dropped
+   * the open wait on a fact of the row's subject, and the row rests on that subject's last fact.
    */
   private boolean mayStandInByItsName(int old, int place, List<Object> row) {
     long at = from(place);
@@ -181,33 +166,50 @@ public record Succession(List<Version> versions, String output) {
       return false;
     }
     if (!isEdit(old, place)) {
-      return own.readsTimesFromATable() && !waits.lists(row) && own.lists(row);
+      return own.hasADeadlineFromATable() && !waits.lists(row) && own.lists(row);
     }
-    List<Derivation.Ground> facts =
-        versions.get(place).model().facts().stream().filter(fact -> fact.clock() <= at).toList();
     List<Derivation.Ground> dropped =
         versions.get(old).model().facts().stream()
             .filter(fact -> fact.clock() <= at && waits.mayWaitForFact(fact, at))
             .filter(fact -> !own.mayWaitForFact(fact, Event.NEVER))
             .toList();
-    BiPredicate<Derivation.Ground, Derivation.Ground> shareAShownName =
-        (one, other) ->
-            symbolsOf(row).stream()
-                .anyMatch(name -> one.values().contains(name) && other.values().contains(name));
-    BiPredicate<Derivation.Ground, Derivation.Ground> supersedes =
-        (later, fact) ->
-            later.clock() > fact.clock()
-                && later.stream().equals(fact.stream())
-                && symbolsOf(later.values()).equals(symbolsOf(fact.values()))
-                && own.mayWaitForFact(later, Event.NEVER);
     return ways(place, row).stream()
         .flatMap(way -> way.possibleFacts().stream())
-        .filter(fact -> dropped.stream().anyMatch(other -> shareAShownName.test(fact, other)))
-        .anyMatch(fact -> facts.stream().noneMatch(later -> supersedes.test(later, fact)));
+        .anyMatch(
+            fact ->
+                dropped.stream().anyMatch(other -> takesThePlace(place, row, fact, old, other)));
   }
 
-  private static List<Object> symbolsOf(List<Object> values) {
-    return values.stream().filter(String.class::isInstance).toList();
+  /** The subject is all that both waits search by, and the row must show a part of it. */
+  private boolean takesThePlace(
+      int place, List<Object> row, Derivation.Ground fact, int old, Derivation.Ground dropped) {
+    for (Map<Integer, Object> own : waitsOf(place).subjectsOf(fact).toList()) {
+      for (Map<Integer, Object> other : waitsOf(old).subjectsOf(dropped).toList()) {
+        var subject = new HashMap<>(own);
+        if (fact.stream().equals(dropped.stream())) {
+          subject.keySet().retainAll(other.keySet());
+        } else {
+          subject.values().retainAll(other.values());
+        }
+        if (other.values().containsAll(subject.values())
+            && !Collections.disjoint(subject.values(), row)
+            && isTheLast(place, fact, subject)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isTheLast(int place, Derivation.Ground fact, Map<Integer, Object> subject) {
+    return versions.get(place).model().facts().stream()
+        .filter(later -> later.stream().equals(fact.stream()))
+        .filter(later -> fact.clock() < later.clock() && later.clock() <= from(place))
+        .filter(
+            later ->
+                subject.entrySet().stream()
+                    .allMatch(one -> later.values().get(one.getKey()).equals(one.getValue())))
+        .noneMatch(later -> waitsOf(place).mayWaitForFact(later, Event.NEVER));
   }
 
   /** Whether the old version may wait for ever on the fact whose clock the row shows. */

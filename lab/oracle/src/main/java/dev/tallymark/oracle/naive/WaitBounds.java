@@ -4,6 +4,7 @@ import dev.tallymark.oracle.Derivation;
 import dev.tallymark.oracle.Event;
 import dev.tallymark.oracle.FinalTime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -110,15 +112,141 @@ public final class WaitBounds {
     return !endsOf(part(row, column -> row.get(column) instanceof String), false).isEmpty();
   }
 
-  public boolean readsTimesFromATable() {
-    return ways.stream()
-        .flatMap(way -> way.body().stream())
-        .anyMatch(
-            one ->
-                one instanceof Subgoal.Match table
-                    && !relations.isTimed(table)
-                    && IntStream.range(0, table.arguments().size())
-                        .anyMatch(column -> relations.isTime(table.relation(), column)));
+  /** Whether a negation or an aggregate of facts goes by a time that a table gives. */
+  public boolean hasADeadlineFromATable() {
+    for (Way way : ways) {
+      var times = new HashSet<String>();
+      for (Subgoal subgoal : way.body()) {
+        if (subgoal instanceof Subgoal.Match table && !relations.isTimed(table)) {
+          IntStream.range(0, table.arguments().size())
+              .filter(column -> relations.isTime(table.relation(), column))
+              .forEach(column -> times.add(table.arguments().get(column)));
+        }
+      }
+      if (!Collections.disjoint(way.dependentsOf(times), soughtIn(way))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The variables that its negations and aggregates of facts take from the rest. */
+  private Set<String> soughtIn(Way way) {
+    var sought = new HashSet<String>();
+    for (Subgoal subgoal : way.body()) {
+      if (subgoal instanceof Subgoal.Point point && relations.isTimed(point)) {
+        sought.addAll(way.outerOf(point));
+      }
+    }
+    return way.copiesOf(sought);
+  }
+
+  /** For each way that rests on the fact, its symbols that a wait searches by, by their columns. */
+  public Stream<Map<Integer, Object>> subjectsOf(Derivation.Ground fact) {
+    var subjects = Stream.<Map<Integer, Object>>builder();
+    for (Way way : ways) {
+      Set<String> sought = soughtIn(way);
+      for (Subgoal subgoal : way.body()) {
+        if (subgoal instanceof Subgoal.Match atom && atom.relation().equals(fact.stream())) {
+          subjects.add(
+              part(
+                  fact.values(),
+                  column ->
+                      fact.values().get(column) instanceof String
+                          && sought.contains(atom.arguments().get(column))));
+        }
+      }
+    }
+    return subjects.build();
+  }
+
+  /**
+   * Whether it has totals, and a column that is no time but is made from a fact's clock or a tick.
+   */
+  public boolean showsAWindowByALabel() {
+    Set<Integer> totals = totals();
+    for (Way way : totals.isEmpty() ? List.<Way>of() : ways) {
+      var clocks = new HashSet<String>();
+      for (Subgoal subgoal : way.body()) {
+        if (subgoal instanceof Subgoal.Tick(_, String time)) {
+          clocks.add(time);
+        } else if (subgoal instanceof Subgoal.Match atom && relations.isTimed(atom)) {
+          clocks.addAll(waits.isStream(atom) ? List.of(relations.clockOf(atom)) : atom.arguments());
+        }
+      }
+      Set<String> labels = way.dependentsOf(clocks);
+      if (totals.containsAll(timeColumns())
+          && !columnsWhere(
+                  column -> !totals.contains(column) && labels.contains(way.head().get(column)))
+              .isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether it has one rule, whose row shows all that its aggregates take from outside. */
+  public boolean showsItsGroups() {
+    Set<Integer> totals = totals();
+    if (ways.size() != 1) {
+      return false;
+    }
+    Way way = ways.getFirst();
+    Set<String> shown =
+        way.fixedBy(
+            columnsWhere(column -> !totals.contains(column)).stream()
+                .map(way.head()::get)
+                .collect(Collectors.toSet()));
+    return way.body().stream()
+        .filter(one -> one instanceof Subgoal.Fold && relations.isTimed(one))
+        .allMatch(
+            fold ->
+                !Scoping.isExtreme((Subgoal.Fold) fold)
+                    && shown.containsAll(
+                        way.outerOf((Subgoal.Fold) fold).stream()
+                            .filter(name -> !name.equals(((Subgoal.Fold) fold).result()))
+                            .toList()));
+  }
+
+  /**
+   * Whether a wait that is open at a time, or begins just after it, may rest on or read something
+   * from before that clock. It goes by the rules and the tables, whatever the facts.
+   */
+  public boolean mayLookBack(long time, long clock) {
+    for (Way way : ways) {
+      List<String> anchors =
+          way.body().stream()
+              .filter(waits::isStream)
+              .map(atom -> relations.clockOf((Subgoal.Match) atom))
+              .toList();
+      if (anchors.isEmpty()
+          ? endsOf(way, List.of(), Map.of(), true)
+              .anyMatch(one -> one.all.latest() > time && one.readsBefore.test(clock))
+          : anchors.stream().anyMatch(anchor -> mayLookBack(way, anchor, time, clock))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** It searches for the earliest clock of that fact on which a wait is open. */
+  private boolean mayLookBack(Way way, String anchor, long time, long clock) {
+    LongFunction<Stream<Ends>> open =
+        at ->
+            endsOf(way, List.of(anchor), Map.of(0, at), false)
+                .filter(one -> one.all.latest() > time);
+    long finished = clock - 1;
+    if (clock != LONG_AGO && open.apply(finished).findAny().isPresent()) {
+      return true;
+    }
+    long awaited = time + 1;
+    while (clock != LONG_AGO && finished + 1 < awaited) {
+      long middle = finished + (awaited - finished) / 2;
+      boolean isOpen = open.apply(middle).findAny().isPresent();
+      awaited = isOpen ? middle : awaited;
+      finished = isOpen ? finished : middle;
+    }
+    return open.apply(awaited).anyMatch(one -> one.readsBefore.test(clock));
   }
 
   /**

@@ -130,10 +130,6 @@ class ReferencePurgeIT {
             .lines()
             .filter(line -> line.startsWith("{"))
             .collect(Collectors.joining("\n"));
-    assertThat(run("reference", "account", write("salvaged.jsonl", salvaged)).exits(0))
-        .contains("0 added, 0 changed, 0 deleted, 2 unchanged");
-    backup = temp.resolve("later backup");
-    Shell.succeed(Shell.tallymark("backup", "--dir", cluster.dir(), "office-b", "--to", backup));
     List<Node> site = Stream.of("office-a", "office-b", "office-c").map(cluster::node).toList();
     for (Node node : site) {
       node.signal("STOP");
@@ -144,6 +140,9 @@ class ReferencePurgeIT {
     }
     Shell.succeed(Shell.tallymark("restore", "--dir", cluster.dir(), "office-a", "--from", backup));
     Shell.succeed(Shell.tallymark("up", "--dir", cluster.dir()));
+    assertThat(salvaged).contains("Ann", "Bob");
+    assertThat(run("reference", "account", write("salvaged.jsonl", salvaged)).exits(0))
+        .contains("0 added, 0 changed, 0 deleted, 2 unchanged");
   }
 
   private List<Path> filesWithSecrets(String node) throws IOException {
