@@ -11,7 +11,6 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N57 | A pause of all the other tally nodes at once, of over 3 s, keeps a rebooted site waiting for a dead one | `RestoredSiteTest.norDoesAPauseOfTheOther…` |
 | N60 | An edit of a large state occupies a node's first thread | none |
 | N61 | A finished pickup that was due next year bars every change | `OrdinaryWorkAfterExpiryTest.aFinishedPickup…` |
-| N61 | A count of a state whose tuples all end is refused | `OrdinaryWorkAfterExpiryTest.aCountOfAState…` |
 | N62 | A resharding beside a state is accepted, and never ends | `ReshardingTest.aReshardingThatIsAccepted…` |
 | N62 | A resharding leaves one node's progress behind, and `waves` stops both twins of a shard | none. Both are races |
 | N64 | `why` refuses a parcel with no alert as `too-large` | `WhyOfTheRoomsAlertTest` |
@@ -21,7 +20,6 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | M24 | `versions` names the wrong table | none |
 | M25 | A sum beside a second stream, and a word that lacks its quotes twice, get no warning | `LikelySlipsTest` |
 | new | A retired depot's row is stamped with its distant deadline, and no version may begin before that | `ChangesAfterADepotEndsTest.aRetiredDepotsDistantDeadline…` |
-| new | A written-off depot never reports its last deadlines, so they count as unending | `ChangesAfterADepotEndsTest.andLongAfterAWrittenOffOnes` |
 
 The fixes of W58, W66 and W67 left these. Their author listed them, the last two from reading alone.
 
@@ -29,8 +27,6 @@ The fixes of W58, W66 and W67 left these. Their author listed them, the last two
 | --- | --- |
 | A change beneath the room's waits catches up on about 16 days | none |
 | `why` calls a withheld total derived, if its label has no year | none |
-| A newly listed order whose facts have expired gets no row, and is not named | none |
-| An edit and its undoing repeat an alert that has expired | none |
 
 ## For whoever fixes them
 

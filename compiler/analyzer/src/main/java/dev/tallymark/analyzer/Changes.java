@@ -67,6 +67,10 @@ public final class Changes {
   /** Each is evaluated beside the run, for the groups that are open when that begins. */
   private static final int MOST_FORERUNNERS = 4;
 
+  /** The code of the warning that names the rows which a table lists too late. */
+  public static final String LISTED_TOO_LATE = "listed-too-late";
+
+  private static final int MOST_NAMED = 100;
   private static final long STEPS_FOR_THE_TESTS = 6 * CompileBudget.STEPS;
   private static final String WIDE =
       "its rules cannot be tested row by row, so every row within the old version's look-back catches up";
@@ -89,13 +93,35 @@ public final class Changes {
       long requestedStart,
       TableReader tables,
       Layout layout) {
-    var times = new CatchUpRules.Times(earlier.getLast().at(), run.start(), requestedStart);
+    return catchUp(next, run, earlier, List::of, requestedStart, tables, layout);
+  }
+
+  /** {@code history} gives the texts that ran before the last one. Few edits ask for them. */
+  public static Result<Optional<Compiler.Compiled>> catchUp(
+      Program next,
+      StartPoint run,
+      List<VersionRules.Stopped> earlier,
+      Supplier<List<VersionRules.Ended>> history,
+      long requestedStart,
+      TableReader tables,
+      Layout layout) {
+    var times =
+        new CatchUpRules.Times(
+            earlier.getLast().at(), run.start(), requestedStart, run.scope().keptFrom());
+    Supplier<List<CatchUpRules.Past>> past =
+        () ->
+            history.get().stream()
+                .flatMap(
+                    one ->
+                        analyze(one.version(), run.since()).value().stream()
+                            .map(rules -> new CatchUpRules.Past(rules, one.from(), one.until())))
+                .toList();
     var version = new VersionRules(next, run.scope().tables());
     return Analyzer.analyze(ScopedProgram.of(next, run), layout)
         .then(
             own ->
                 stillWaiting(earlier, version, run, tables)
-                    .then(olds -> plan(own, olds, times, run, tables, layout)));
+                    .then(olds -> plan(own, olds, past, times, run, tables, layout)));
   }
 
   /**
@@ -237,6 +263,14 @@ public final class Changes {
         .isPresent();
   }
 
+  /** Whether a later table could list a row again, however long ago that was final. */
+  public static boolean hasListedDeadlines(VersionRules version) {
+    return analyze(version, OptionalLong.empty())
+        .value()
+        .filter(CatchUpRules::hasListedDeadlines)
+        .isPresent();
+  }
+
   /** See {@link KeptGuards#forTakingOver}. */
   public static Optional<TakenWaits> forTakingOver(
       VersionRules version, long at, long kept, TableReader tables) {
@@ -314,20 +348,46 @@ public final class Changes {
   private static Result<Optional<Compiler.Compiled>> plan(
       Analysis own,
       List<CatchUpRules.Earlier> earlier,
+      Supplier<List<CatchUpRules.Past>> past,
       CatchUpRules.Times times,
       StartPoint run,
       TableReader tables,
       Layout layout) {
     Supplier<Optional<Result<Optional<Compiler.Compiled>>>> byTests =
         () ->
-            CatchUpRules.of(Compiler.linearized(own), earlier, times, tables)
-                .flatMap(rules -> Analyzer.analyzeGuarded(rules).value())
-                .map(rules -> plan(own, CatchUp.of(rules, run, tables), layout))
+            CatchUpRules.of(Compiler.linearized(own), earlier, past, times, tables)
+                .flatMap(
+                    written ->
+                        Analyzer.analyzeGuarded(written.rules())
+                            .value()
+                            .map(
+                                rules ->
+                                    Result.of(rules, tooOld(written.tooOld(), times.keptFrom()))))
+                .map(
+                    written ->
+                        written.then(rules -> plan(own, CatchUp.of(rules, run, tables), layout)))
                 .filter(plan -> plan.value().isPresent());
     return new CompileBudget(STEPS_FOR_THE_TESTS, () -> {})
         .attempt(byTests)
         .flatMap(plan -> plan)
         .orElseGet(() -> planWithoutTests(own, earlier, times, run, tables, layout));
+  }
+
+  private static List<Diagnostic> tooOld(List<String> names, long keptFrom) {
+    String more =
+        names.size() > MOST_NAMED ? " and %d more".formatted(names.size() - MOST_NAMED) : "";
+    return names.isEmpty()
+        ? List.of()
+        : List.of(
+            Diagnostic.warning(
+                LISTED_TOO_LATE,
+                "these are newly listed with a deadline that is past, and get no row that needs a fact from before %d, since those are gone: %s%s"
+                    .formatted(
+                        keptFrom,
+                        String.join("; ", names.stream().limit(MOST_NAMED).toList()),
+                        more),
+                Span.NOWHERE,
+                ""));
   }
 
   private static Result<Optional<Compiler.Compiled>> plan(

@@ -64,7 +64,6 @@ class ChangesAfterADepotEndsTest {
   }
 
   @Test
-  @KnownBug("an edit after the write-off")
   void andLongAfterAWrittenOffOnes() {
     passDays(0, 3, "d000", "d001", "d002");
     ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
@@ -74,6 +73,17 @@ class ChangesAfterADepotEndsTest {
     assertThat(ann.replace(overdue, EDITED))
         .as("an edit after the write-off")
         .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
+  void butAWaitThatIsOpenAtAnotherDepotStillBarsIt() {
+    fleet.dueScans(List.of("P"), "d000", 1, "pickup", 365 * DAY);
+    passDays(0, 3, "d000", "d001", "d002");
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    fleet.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    passDays(3, 15, "d000", "d002");
+
+    assertThat(ann.replace(overdue, EDITED).toString()).contains("handover=false");
   }
 
   /** Facts are kept for four days, and each is due within an hour. */

@@ -78,7 +78,6 @@ class OrdinaryWorkAfterExpiryTest {
   }
 
   @Test
-  @KnownBug("a count of tuples that end within three days")
   void aCountOfAStateWhoseTuplesAllEndIsDeployed() {
     expire();
     String backlog =
@@ -93,6 +92,13 @@ class OrdinaryWorkAfterExpiryTest {
     assertThat(fleet.offer("backlog", backlog, StartPoint.at(14 * DAY), LocalWork.AT_DEPOTS))
         .as("a count of tuples that end within three days")
         .isEqualTo(Catalog.Outcome.CHANGED);
+    fleet.send("scan", "just", "d000", 15 * DAY + 1, "damaged", 0L);
+    fleet.send("scan", "later", "d000", 16 * DAY, "damaged", 0L);
+    fleet.nodes.world.setWallMillis(20 * DAY);
+    fleet.close(19 * DAY, "d000", "d001", OfficeFleet.OFFICE);
+    assertThat(fleet.rows(ann.now("backlog")))
+        .map(row -> (Long) row.getFirst() / DAY + ": " + row.getLast())
+        .containsExactlyInAnyOrder("15: 0", "16: 2", "17: 2", "18: 2", "19: 0");
   }
 
   @Test

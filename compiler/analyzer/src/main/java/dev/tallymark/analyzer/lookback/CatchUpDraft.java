@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The rules of a catch-up as they are being written, and the pieces that each of its tests uses.
@@ -25,23 +27,28 @@ import java.util.function.Function;
 record CatchUpDraft(
     Analysis analysis,
     Derivations next,
+    Supplier<List<CatchUpRules.Past>> past,
     Times times,
     TableReader tables,
     ProgramDraft draft,
-    StampTests names) {
+    StampTests names,
+    Set<String> tooOld) {
   /** The rules have too many ways to derive a row to be tested one by one. */
   static final class TooManyWays extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
 
-  CatchUpDraft(Analysis next, Times times, TableReader tables) {
+  CatchUpDraft(
+      Analysis next, Supplier<List<CatchUpRules.Past>> past, Times times, TableReader tables) {
     this(
         next,
         new Derivations(next),
+        past,
         times,
         tables,
         new ProgramDraft(next.program()),
-        new StampTests("catch-up"));
+        new StampTests("catch-up"),
+        new TreeSet<>());
   }
 
   List<Rule> finalAfter(String output, long time, String suffix) {

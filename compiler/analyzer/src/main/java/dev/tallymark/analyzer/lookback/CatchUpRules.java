@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Rewrites a new version so that its outputs have just the rows that catch up. {@link OldOutput}
@@ -34,19 +35,42 @@ public final class CatchUpRules {
    * @param stoppedAt the old versions have given all that is final by then
    * @param until the new version's own run gives all that is final later
    * @param requestedStart nobody asked for the answers that are final by then
+   * @param keptFrom as in {@link RunScope}
    */
-  public record Times(long stoppedAt, long until, long requestedStart) {}
+  public record Times(long stoppedAt, long until, long requestedStart, long keptFrom) {}
+
+  /** Rules that have given all that became final after one time, and by another. */
+  public record Past(Analysis analysis, long from, long until) {}
+
+  /**
+   * @param tooOld the names that a table lists anew, and whose rows may need facts that are gone
+   */
+  public record Written(Program rules, List<String> tooOld) {}
 
   private CatchUpRules() {}
 
   /** It may also give rows that are final after the change. Empty if the rules are too tangled. */
-  public static Optional<Program> of(
-      Analysis next, List<Earlier> earlier, Times times, TableReader tables) {
+  public static Optional<Written> of(
+      Analysis next,
+      List<Earlier> earlier,
+      Supplier<List<Past>> past,
+      Times times,
+      TableReader tables) {
     try {
-      return Optional.of(write(new CatchUpDraft(next, times, tables), earlier));
+      var catchUp = new CatchUpDraft(next, past, times, tables);
+      return Optional.of(new Written(write(catchUp, earlier), List.copyOf(catchUp.tooOld())));
     } catch (CatchUpDraft.TooManyWays _) {
       return Optional.empty();
     }
+  }
+
+  /** See {@link NewListings}. */
+  public static boolean hasListedDeadlines(Analysis analysis) {
+    var version = new Derivations(analysis);
+    return analysis.program().outputs().stream()
+        .flatMap(output -> version.waysOf(output).orElse(List.of()).stream())
+        .anyMatch(
+            way -> way.body().stream().anyMatch(one -> NewListings.givesATime(one, way, version)));
   }
 
   private static Program write(CatchUpDraft catchUp, List<Earlier> earlier) {

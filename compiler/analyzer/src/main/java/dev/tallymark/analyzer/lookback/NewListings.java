@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
@@ -15,7 +16,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds the rows whose names and times a new table lists, and whose names the old one did not. */
 record NewListings(
@@ -27,9 +30,8 @@ record NewListings(
     var tests = new ArrayList<Literal>();
     for (Literal literal : way.body()) {
       if (literal instanceof Literal.Atom atom
-          && next.needs().timeless(atom)
           && !Collections.disjoint(Variables.of(atom), shown)
-          && givesATime(atom, way)
+          && givesATime(atom, way, next)
           && onlyLists(atom.relation())
           && before(atom).orElse(null) instanceof Literal.Atom earlier) {
         List<Term> row = RowTest.rowOf(old.program().relation(earlier.relation()));
@@ -52,8 +54,63 @@ record NewListings(
     return new Variable("any " + ((Variable) column).name(), column.type());
   }
 
-  /** Whether a wait is computed from one of its times. */
-  private boolean givesATime(Literal.Atom atom, Way way) {
+  /**
+   * The names that pass a test, whose rows are final by the change and may need a fact that is
+   * gone.
+   */
+  List<String> tooOld(Way way, Set<Integer> columns, Literal isNew, CatchUpDraft catchUp) {
+    var fixed = new ArrayList<>(way.body().stream().filter(next.needs()::timeless).toList());
+    Set<Variable> known = Variables.bound(fixed, Set.of());
+    fixed.add(isNew);
+    way.waits().forEach(wait -> fixed.add(StampTests.noLater(wait, catchUp.times().until())));
+    fixed.add(StampTests.anyLater(way.waits(), catchUp.times().requestedStart()));
+    fixed.removeIf(literal -> !known.containsAll(Variables.of(literal)));
+    List<Term> shown =
+        columns.stream()
+            .map(way.row()::get)
+            .filter(one -> known.containsAll(Variables.of(one)))
+            .toList();
+    var questions = new TableQuestions(catchUp.draft().current(), catchUp.tables());
+    return readsBefore(way.body(), way.body(), known, catchUp.times().keptFrom())
+        .distinct()
+        .flatMap(
+            test -> questions.rows(shown, Literals.concat(fixed, test)).orElse(List.of()).stream())
+        .map(row -> row.stream().map(String::valueOf).collect(Collectors.joining(", ")))
+        .toList();
+  }
+
+  /** For each fact that the literals read, the test that it may be from before a clock. */
+  private Stream<List<Literal>> readsBefore(
+      List<Literal> literals, List<Literal> holding, Set<Variable> known, long clock) {
+    return literals.stream()
+        .filter(literal -> !next.needs().timeless(literal))
+        .flatMap(
+            literal -> {
+              if (literal instanceof Literal.Point point) {
+                return readsBefore(
+                    point.body(), Literals.concat(holding, point.body()), known, clock);
+              }
+              Stream<Linear> earliest =
+                  next.expiringClockOf(literal).stream()
+                      .flatMap(
+                          own ->
+                              next
+                                  .needs()
+                                  .upperBounds(holding, known)
+                                  .apply(Linear.of(own).times(-1))
+                                  .stream());
+              return Stream.of(
+                  earliest
+                      .map(bound -> ImpliedBounds.atMost(bound.times(-1).toTerm(), clock - 1))
+                      .toList());
+            });
+  }
+
+  /** Whether it reads a table, and a wait is computed from one of its times. */
+  static boolean givesATime(Literal read, Way way, Derivations next) {
+    if (!(read instanceof Literal.Atom atom) || !next.needs().timeless(atom)) {
+      return false;
+    }
     Set<Variable> used = Variables.ofTerms(way.waits().stream().flatMap(List::stream).toList());
     for (int known = -1; known < used.size(); ) {
       known = used.size();

@@ -215,11 +215,12 @@ final class OldOutput {
       for (List<Literal> test : ready(waits.waitsAfter(pair.awaited()))) {
         draft.add(awaited, pair.awaitedSubjects(awaited, next, test, times.stoppedAt()));
       }
-      List<Literal> test =
-          List.of(
-              new Literal.Atom(awaited, subject, Span.NOWHERE),
-              StampTests.none(
-                  pair.laterFact(catchUp.names(), times.until()), Variables.of(way.body())));
+      var test = new ArrayList<Literal>(List.of(new Literal.Atom(awaited, subject, Span.NOWHERE)));
+      Set<Variable> outer = Variables.of(way.body());
+      test.add(StampTests.none(pair.laterFact(catchUp.names(), times.until()), outer));
+      for (List<Literal> finished : finishedInThePast(pair.fact().stream())) {
+        test.add(StampTests.none(catchUp.applied(finished, pair.fact().atom().arguments()), outer));
+      }
       for (List<Term> wait : catchUp.latestWaits(way)) {
         rules.add(
             ruleOf(way, Literals.concat(test, CatchUpDraft.after(wait, times.requestedStart()))));
@@ -228,12 +229,40 @@ final class OldOutput {
     return rules;
   }
 
+  /**
+   * Tests of a fact whose wait ended while an earlier text was in force. It has had its row, which
+   * the log may have forgotten, or was to have none.
+   */
+  private List<List<Literal>> finishedInThePast(Relation stream) {
+    var tests = new ArrayList<List<Literal>>();
+    for (CatchUpRules.Past text : catchUp.past().get()) {
+      var rules = new Derivations(text.analysis());
+      if (!rules.program().outputs().contains(output)) {
+        continue;
+      }
+      String own = "%sended at %d/".formatted(prefix, text.until());
+      var itsTables = new EarlierTables(text.analysis(), own, draft, next.program().schema());
+      for (RowTest test :
+          new OpenWaits(rules, rules.waysOf(output).orElse(List.of())).boundedByFact(stream)) {
+        List<Literal> inForce =
+            List.of(
+                StampTests.later(test.ends(), text.from()),
+                StampTests.noLater(test.ends(), text.until()));
+        tests.add(itsTables.imported(Literals.concat(test.conditions(), inForce)));
+      }
+    }
+    return tests;
+  }
+
   /** Nobody was waiting on a name that the old table lacked, but its deadline may be past. */
   private List<Rule> newlyListed() {
     var listings = new NewListings(old, ways, next, oldTables, catchUp.names());
     var rules = new ArrayList<Rule>();
     for (Way way : next.waysOf(output).orElse(List.of())) {
       for (Literal isNew : listings.testsOf(way, shownNames)) {
+        if (times.keptFrom() != Time.NEVER) {
+          catchUp.tooOld().addAll(listings.tooOld(way, shownNames, isNew, catchUp));
+        }
         for (List<Term> wait : catchUp.latestWaits(way)) {
           catchUp
               .narrowed(

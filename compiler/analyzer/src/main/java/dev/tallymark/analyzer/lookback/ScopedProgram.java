@@ -9,6 +9,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.rules.LateUnions;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,7 +27,11 @@ public final class ScopedProgram {
   /** The rules of one run, which also hide the late facts from before its {@code since}. */
   public static Program of(Program program, StartPoint startPoint) {
     long start = startPoint.scope().statesAfter().orElse(startPoint.start());
-    Program own = StateBeginnings.after(program, start, startPoint.scope().states());
+    Program own =
+        StateBeginnings.after(
+            start == Time.NEVER ? program : StateLifetimes.boundingReads(program),
+            start,
+            startPoint.scope().states());
     Program scoped = of(LateUnions.since(own, startPoint.firstFact()), startPoint.scope());
     return startPoint.scope().forerunners().isEmpty()
         ? scoped

@@ -16,9 +16,18 @@ import java.util.Optional;
  * that may yet give a row.
  *
  * @param joined the tables whose rows wait for later facts to join them
- * @param hidesSome whether it can also be where no shard would find it
+ * @param hidesAtDepots whether it can also be at the depot of that fact
+ * @param hidesAtShards whether it can be on a shard that would not find it
  */
-public record PlanWaits(List<WaitingStep> steps, List<JoinedTable> joined, boolean hidesSome) {
+public record PlanWaits(
+    List<WaitingStep> steps,
+    List<JoinedTable> joined,
+    boolean hidesAtDepots,
+    boolean hidesAtShards) {
+  public boolean hidesSome() {
+    return hidesAtDepots || hidesAtShards;
+  }
+
   /** {@code clockColumn} has the clock of the oldest fact in any row that it joins. */
   public record JoinedTable(int stage, Table table, int clockColumn) {}
 
@@ -27,29 +36,31 @@ public record PlanWaits(List<WaitingStep> steps, List<JoinedTable> joined, boole
     var ways = new PlanWays(plan);
     long age = progress - (next.first() - 1);
     List<WaitingStep> steps = WaitingStep.in(ways);
+    List<WaitingStep> lasting = steps.stream().filter(one -> one.longestMillis() > age).toList();
+    boolean atDepots = lasting.stream().anyMatch(one -> one.stage() == 0);
     // A candidate that moves between shards could be missed at both.
-    boolean hidesSome =
-        steps.stream()
-            .anyMatch(
-                one -> (one.stage() == 0 || one.crossesStages()) && one.longestMillis() > age);
+    boolean atShards = lasting.stream().anyMatch(WaitingStep::crossesStages);
     var joined = new ArrayList<JoinedTable>();
     for (Placed placed : ways.steps()) {
       if (placed.step() instanceof Step.Rank) {
-        hidesSome |= next.ofAllRules();
+        atShards |= next.ofAllRules();
       } else if (placed.step() instanceof Step.Join join && ways.inputsOf(join).size() > 1) {
         Optional<Atom> oldest = ways.oldestInputOf(join);
-        hidesSome |= oldest.isEmpty() && next.ofAllRules();
+        boolean isUnordered = oldest.isEmpty() && next.ofAllRules();
+        atDepots |= isUnordered && placed.stage() == 0;
+        atShards |= isUnordered && placed.stage() > 0;
         for (Atom input : oldest.map(List::of).orElse(ways.inputsOf(join))) {
           Table table = tableOf(input, plan, placed.stage());
           Optional<Integer> clock = ways.clockColumnOf(input);
           if (clock.filter(column -> isKeptLonger(table, column, age)).isPresent()) {
-            hidesSome |= oldest.isEmpty() || placed.stage() == 0 || table.arranged().isPresent();
+            atDepots |= placed.stage() == 0;
+            atShards |= placed.stage() > 0 && (oldest.isEmpty() || table.arranged().isPresent());
             joined.add(new JoinedTable(placed.stage(), table, clock.orElseThrow()));
           }
         }
       }
     }
-    return new PlanWaits(steps, List.copyOf(joined), hidesSome);
+    return new PlanWaits(steps, List.copyOf(joined), atDepots, atShards);
   }
 
   private static Table tableOf(Atom input, Plan plan, int stage) {

@@ -15,7 +15,8 @@ import java.util.TreeMap;
 /**
  * How far behind its progress a change of a program could derive an answer again, or another total
  * for its key. That is two look-backs: one to the rows that catch up, and one from those to the
- * rows that they are held against.
+ * rows that they are held against. A row whose deadline a table gives can be listed again at any
+ * age.
  *
  * @param lookBacks by some versions' numbers. Each stands for the versions before it too.
  */
@@ -26,6 +27,7 @@ public record ChangeReach(NavigableMap<Integer, Long> lookBacks) {
   public static ChangeReach of(
       Deployment program, long progress, Genesis genesis, Revisions revisions) {
     var planner = new RunPlanner(genesis);
+    var analyses = new VersionAnalyses(genesis, revisions);
     long now = Math.clamp(progress, -LookBack.LAST_CLOCK, LookBack.LAST_CLOCK);
     var lookBacks = new TreeMap<Integer, Long>();
     var texts = new HashSet<String>();
@@ -34,7 +36,9 @@ public record ChangeReach(NavigableMap<Integer, Long> lookBacks) {
       if (texts.add(version.source()) || lookBacks.size() < 2) {
         lookBacks.put(
             version.number(),
-            planner.lookBackOfChange(version, now, revisions).orElse(ALL_HISTORY));
+            analyses.hasListedDeadlines(version)
+                ? ALL_HISTORY
+                : planner.lookBackOfChange(version, now, revisions).orElse(ALL_HISTORY));
       }
     }
     return new ChangeReach(lookBacks);

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.Forerunner;
 import dev.tallymark.analyzer.lookback.LookBack;
@@ -363,7 +364,7 @@ record NewRuns(
           subject + ", which cannot be planned" + RunPlanner.firstError(result) + wayOut);
     }
     result.diagnostics().stream()
-        .filter(found -> found.code().equals("wide-catch-up"))
+        .filter(found -> Set.of("wide-catch-up", Changes.LISTED_TOO_LATE).contains(found.code()))
         .forEach(found -> warnings.add("`%s`: %s".formatted(program.name(), found.message())));
     return result.orElseThrow().map(compiled -> deployed(version, compiled, subject, wayOut));
   }

@@ -88,7 +88,43 @@ public final class VersionAnalyses {
     }
     return earlier.isEmpty()
         ? Result.of(Optional.empty(), List.of())
-        : check(version).then(next -> Changes.catchUp(next, run, earlier, start, tables, layout));
+        : check(version)
+            .then(
+                next ->
+                    Changes.catchUp(
+                        next,
+                        run,
+                        earlier,
+                        () -> textsBefore(timeline, version, start),
+                        start,
+                        tables,
+                        layout));
+  }
+
+  /** The last few before the one that the version replaces, each with the last of its tables. */
+  private List<VersionRules.Ended> textsBefore(
+      Timeline timeline, ProgramVersion version, long start) {
+    List<Timeline.Period> periods =
+        timeline.periods().stream().filter(old -> old.version().from() < version.from()).toList();
+    var texts = new ArrayList<VersionRules.Ended>();
+    long from = Time.FOR_EVER;
+    for (int i = 0; i + 1 < periods.size(); i++) {
+      ProgramVersion old = periods.get(i).version();
+      from = Math.min(from, Math.max(start, old.from()));
+      if (!old.source().equals(periods.get(i + 1).version().source())) {
+        if (!revisions.hasDroppedAny(old.tables().values())
+            && check(old).value().orElse(null) instanceof Program rules) {
+          texts.addFirst(
+              new VersionRules.Ended(
+                  new VersionRules(rules, old.tables()),
+                  from,
+                  periods.get(i).tenure().until(),
+                  Optional.empty()));
+        }
+        from = Time.FOR_EVER;
+      }
+    }
+    return texts.stream().limit(MOST_TEXTS).toList();
   }
 
   /**
@@ -329,6 +365,10 @@ public final class VersionAnalyses {
 
   boolean waitsForListedRows(ProgramVersion version) {
     return ask(version, Changes::waitsForListedRows).orElse(false);
+  }
+
+  boolean hasListedDeadlines(ProgramVersion version) {
+    return ask(version, Changes::hasListedDeadlines).orElse(false);
   }
 
   long lateness(ProgramVersion version) {

@@ -179,7 +179,7 @@ public final class WaitsPoll {
     long first = guards.first();
     var ends = new TreeMap<String, Long>();
     for (Deployment run : runs) {
-      if (!(endsOfWaits(run, asked, first, analyses).orElse(null)
+      if (!(endsOfWaits(run, asked, first, analyses, true).orElse(null)
           instanceof Map<String, Long> own)) {
         return Inquiry.futile("its rules cannot be read again");
       }
@@ -206,7 +206,13 @@ public final class WaitsPoll {
     for (Deployment run : runs) {
       Planned loaded = Planned.of(run, context.genesis());
       PlanWaits waits = PlanWaits.of(loaded.plan(), guards, asked.progress);
-      if (loaded.unusable().isPresent() || waits.hidesSome()) {
+      // The waits at a lost depot have gone with it.
+      boolean isOpenAtDepots =
+          waits.hidesAtDepots()
+              && endsOfWaits(run, asked, first, analyses, false)
+                  .filter(own -> lastOf(own) <= asked.progress)
+                  .isEmpty();
+      if (loaded.unusable().isPresent() || waits.hidesAtShards() || isOpenAtDepots) {
         return Inquiry.futile(
             "its shards cannot tell, since it waits at the depots or joins several facts"
                 + untilWhen(end));
@@ -219,11 +225,12 @@ public final class WaitsPoll {
 
   /** By the deadlines that the depots have seen in the facts before {@code first}. */
   private Optional<SortedMap<String, Long>> endsOfWaits(
-      Deployment run, Asked asked, long first, VersionAnalyses analyses) {
+      Deployment run, Asked asked, long first, VersionAnalyses analyses, boolean withLostSites) {
     long since = run.startPoint().scope().hasTakenWaits() ? Time.NEVER : run.since();
     Schema schema = context.genesis().atRevision(run.schemaRevision()).schema();
     FactDeadlines deadlines =
-        asked.supposed.orElseGet(() -> new FleetDeadlines(fleet, schema, run.origin(), since));
+        asked.supposed.orElseGet(
+            () -> new FleetDeadlines(fleet, schema, run.origin(), since, withLostSites));
     return asked.program.history().stream()
         .filter(version -> version.number() == run.tenure().version())
         .findAny()
@@ -237,7 +244,7 @@ public final class WaitsPoll {
     long since = asked.program.requestedStart().firstFact();
     return analyses
         .endsOfWaitsBefore(
-            next, first, new FleetDeadlines(fleet, schema, asked.program.origin(), since))
+            next, first, new FleetDeadlines(fleet, schema, asked.program.origin(), since, true))
         .stream()
         .flatMap(ends -> ends.entrySet().stream())
         .filter(end -> !running.contains(end.getKey()) && end.getValue() > asked.progress)

@@ -9,8 +9,10 @@ import dev.tallymark.seal.Time;
  *
  * @param origin of the run's program
  * @param since it has read no fact with an earlier clock
+ * @param withLostSites false to leave out those that are written off, and could not tell their last
  */
-public record FleetDeadlines(Fleet fleet, Schema schema, long origin, long since)
+public record FleetDeadlines(
+    Fleet fleet, Schema schema, long origin, long since, boolean withLostSites)
     implements FactDeadlines {
   @Override
   public long latest(int stream, int column, long through) {
@@ -26,7 +28,7 @@ public record FleetDeadlines(Fleet fleet, Schema schema, long origin, long since
               ? Math.min(
                   through, WrittenOffSites.writeOffOf(site).latestFactFor(origin, site.status()))
               : through;
-      if (!site.isOffice() && since <= last) {
+      if (!site.isOffice() && (withLostSites || !site.isWrittenOff()) && since <= last) {
         latest =
             Math.max(
                 latest, site.status().history().deadlines().latest(stream, column, since, last));
