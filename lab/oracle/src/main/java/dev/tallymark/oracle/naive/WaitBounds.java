@@ -185,27 +185,27 @@ public final class WaitBounds {
     return false;
   }
 
-  /** Whether it has one rule, whose row shows all that its aggregates take from outside. */
+  /**
+   * Whether it has one rule, whose row shows all that its aggregates take from outside, and whose
+   * totals follow from that alone.
+   */
   public boolean showsItsGroups() {
-    Set<Integer> totals = totals();
     if (ways.size() != 1) {
       return false;
     }
     Way way = ways.getFirst();
-    Set<String> shown =
-        way.fixedBy(
-            columnsWhere(column -> !totals.contains(column)).stream()
-                .map(way.head()::get)
-                .collect(Collectors.toSet()));
-    return way.body().stream()
-        .filter(one -> one instanceof Subgoal.Fold && relations.isTimed(one))
-        .allMatch(
-            fold ->
-                !Scoping.isExtreme((Subgoal.Fold) fold)
-                    && shown.containsAll(
-                        way.outerOf((Subgoal.Fold) fold).stream()
-                            .filter(name -> !name.equals(((Subgoal.Fold) fold).result()))
-                            .toList()));
+    Set<Integer> totals = totals();
+    var known = new HashSet<String>();
+    columnsWhere(column -> !totals.contains(column)).forEach(one -> known.add(way.head().get(one)));
+    for (Subgoal subgoal : way.body()) {
+      if (subgoal instanceof Subgoal.Fold fold && relations.isTimed(fold)) {
+        known.add(fold.result());
+        if (Scoping.isExtreme(fold) || !way.fixedBy(known).containsAll(way.outerOf(fold))) {
+          return false;
+        }
+      }
+    }
+    return way.fixedBy(known).containsAll(way.head());
   }
 
   /**
