@@ -26,6 +26,9 @@ public interface RowSource {
     long steps();
   }
 
+  /** As a stream of late facts mostly is. */
+  boolean isEmpty();
+
   int keyColumn();
 
   int clockColumn();

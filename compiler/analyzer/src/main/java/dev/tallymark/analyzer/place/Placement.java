@@ -203,10 +203,8 @@ public final class Placement {
               copies, division.ambient(), new Layout.Fleet(shards, localWork), excluded, names);
       Map<String, ArrangementSpec> specs =
           arranged.stream().collect(Collectors.toMap(Arranged::table, Arranged::spec));
-      if (localWork.offloads()) {
-        AggregateBeforeExchange.apply(copies, specs, shards, names);
-        copies.stream().skip(1).forEach(stage -> UnkeptSends.mark(stage, specs, names.schema()));
-      }
+      AggregateBeforeExchange.apply(copies, specs, shards, names);
+      copies.stream().skip(1).forEach(stage -> UnkeptSends.mark(stage, specs, names.schema()));
       List<Stage> stages = build(copy(copies), division, specs, true);
       int before = excluded.size();
       for (Arranged one : arranged) {

@@ -46,7 +46,7 @@ class LifetimesTest {
 
   @Test
   void whatIsCountedStaysUntilItsWindowIsDecided() {
-    assertThat(lifetime("worst_depot", 2, "missing"))
+    assertThat(lifetime("worst_depot", 1, "missing/members"))
         .endsWith("] [scan at all through bucket(hour, 1h) + 25h - 1ms]");
   }
 

@@ -264,8 +264,12 @@ final class ArrangedTable implements RowSource {
 
   @Override
   public void prefetch(List<byte[]> keys) {
-    List<byte[]> unknown =
-        keys.stream().filter(key -> foundKeys.get(arrangement, key) == null).toList();
+    var unknown = new ArrayList<byte[]>();
+    for (byte[] key : keys) {
+      if (foundKeys.get(arrangement, key) == null) {
+        unknown.add(key);
+      }
+    }
     List<Arrangement.Key> found = unknown.isEmpty() ? List.of() : arrangement.findKeys(unknown);
     long[] rows = new long[found.size()];
     for (int i = 0; i < rows.length; i++) {
@@ -290,6 +294,11 @@ final class ArrangedTable implements RowSource {
         rows[i] = arrangement.previous(rows[i]);
       }
     }
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return arrangement.head() == arrangement.tail();
   }
 
   @Override
@@ -359,6 +368,11 @@ final class ArrangedTable implements RowSource {
     public void start(byte[] wanted, long earliest, long latest) {
       listing = null;
       searchListeners.forEach(listener -> listener.accept(wanted));
+      if (isEmpty()) {
+        position = Arrangement.NONE;
+        last = null;
+        return;
+      }
       Arrangement.Key found = foundKeys.get(arrangement, wanted);
       if (found == null) {
         found = arrangement.findKey(wanted);

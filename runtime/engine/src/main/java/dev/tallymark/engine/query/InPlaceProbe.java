@@ -29,7 +29,10 @@ final class InPlaceProbe extends RangedLevel {
   private final Limit[] limits;
   private final Codec codec;
   private final boolean[] symbolic;
-  private final boolean[] everyColumn;
+
+  /** The key is known, and a symbol that nothing reads would only crowd the dictionary. */
+  private final boolean[] decoded;
+
   private final long[] tuple;
   private final long[] interval = new long[2];
   private final Out key = new Out();
@@ -46,7 +49,13 @@ final class InPlaceProbe extends RangedLevel {
     search = source.newSearch();
     codec = new Codec(machine.symbols());
     symbolic = Codec.symbolic(match.store().types());
-    everyColumn = Codec.all(symbolic.length);
+    decoded = new boolean[symbolic.length];
+    for (int column = 0; column < decoded.length; column++) {
+      decoded[column] =
+          column == source.clockColumn()
+              || (match.reads(column)
+                  && (column != source.keyColumn() || keyRegister == EVERY_KEY));
+    }
     tuple = new long[symbolic.length];
   }
 
@@ -97,7 +106,10 @@ final class InPlaceProbe extends RangedLevel {
 
   @Override
   @Nullable Level expect(long[] registers, @Nullable Match known) {
-    if (known == null || keyRegister == EVERY_KEY || !known.binds(keyRegister)) {
+    if (known == null
+        || keyRegister == EVERY_KEY
+        || source.isEmpty()
+        || !known.binds(keyRegister)) {
       return null;
     }
     // Hints cost no fuel, so they must not copy long keys.
@@ -128,7 +140,10 @@ final class InPlaceProbe extends RangedLevel {
         continue;
       }
       machine.spend(FUEL_PER_ROW + values.length / BYTES_PER_FUEL);
-      codec.decode(values, symbolic, everyColumn, tuple);
+      codec.decode(values, symbolic, decoded, tuple);
+      if (keyRegister != EVERY_KEY) {
+        tuple[source.keyColumn()] = registers[keyRegister];
+      }
       if (row != Rows.NONE) {
         found.remove(row);
       }

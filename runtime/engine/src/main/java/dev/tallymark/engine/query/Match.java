@@ -1,15 +1,20 @@
 package dev.tallymark.engine.query;
 
+import dev.tallymark.engine.store.NeedUnion;
 import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.language.core.Literal.Atom;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Need;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Matches the rows of a store with an atom's arguments, and remembers the last. */
 final class Match {
@@ -20,6 +25,7 @@ final class Match {
   private final int[] binds;
   private final int[] tests;
   private int row;
+  private @Nullable NeedUnion union;
 
   /** Binds the atom's new variables. The columns of {@code key} are known to match. */
   Match(Store store, Atom atom, int[] key, Scope scope, Predicate<String> used) {
@@ -58,6 +64,22 @@ final class Match {
       }
     }
     return true;
+  }
+
+  /** Adds the last row's need to that of the rows before it in a binding. */
+  Need addNeedTo(Need earlier) {
+    Need own = store.need(row);
+    if (earlier.parts().isEmpty() || own.parts().isEmpty()) {
+      return earlier.and(own);
+    }
+    union = union == null ? new NeedUnion() : union;
+    return union.of(earlier, own);
+  }
+
+  boolean reads(int column) {
+    return Stream.of(binds, tests)
+        .anyMatch(
+            pairs -> IntStream.range(0, pairs.length / 2).anyMatch(i -> pairs[2 * i] == column));
   }
 
   boolean binds(int register) {

@@ -134,7 +134,7 @@ public final class Query {
   public Need need() {
     Need need = Need.NOTHING;
     for (Match match : matches) {
-      need = need.and(match.store().need(match.row()));
+      need = match.addNeedTo(need);
     }
     return need;
   }

@@ -352,7 +352,7 @@ final class Circuit implements QueryBuilder.Sources {
             cutsOf(shape.tier(head)),
             table(head),
             pending,
-            new Waiting(context, pending, columns, step.need()),
+            new Waiting(context, pending, columns, Waiting.latestFirst(step.need())),
             QueryBuilder.verdict(
                 this,
                 new Scope(machine),

@@ -7,6 +7,7 @@ import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.Outcome;
 import dev.tallymark.engine.query.Query;
 import dev.tallymark.engine.store.Bits;
+import dev.tallymark.engine.store.NeedUnion;
 import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.Store;
 import dev.tallymark.engine.wait.Covered;
@@ -35,6 +36,7 @@ final class Decision implements Holder {
   /** Whether it decides its ready candidates in the order of their waits, if it has no other. */
   private final boolean goesByWait;
 
+  private final NeedUnion union = new NeedUnion();
   private Runnable onReady = () -> {};
   private @Nullable Covered open;
   private @Nullable Query survival;
@@ -215,7 +217,7 @@ final class Decision implements Holder {
       head.add(
           running.results(),
           Math.max(running.stamp(), candidate.stamp()),
-          running.need().and(candidate.need()));
+          union.of(running.need(), candidate.need()));
     }
     if (outcome == Outcome.DONE) {
       pending.remove(candidate.row());

@@ -42,7 +42,8 @@ final class Expiry {
       List<Variable> row,
       List<Wait> complete,
       List<Wait> spent) {
-    List<Wait> waits = Stream.concat(complete.stream(), spent.stream()).toList();
+    List<Wait> waits =
+        Stream.of(complete, spent).map(Waiting::latestFirst).flatMap(List::stream).toList();
     if (complete.isEmpty() || waits.stream().anyMatch(wait -> wait.through().isEmpty())) {
       return null;
     }

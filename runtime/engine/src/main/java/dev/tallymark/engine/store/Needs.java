@@ -11,9 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The needs of a store's rows. The first rows keep the objects, which is fastest. Beyond them a
  * need is one word or more, which can go to disk: whether another follows, the number of its kind,
- * and a time. A kind is some parts of a need, with their times counted from that one. Mostly all
- * parts lie at fixed distances, as a day and a day and six hours after a scan, and one word has
- * them all.
+ * and a time. A kind is the {@link NeedPattern} of some of its parts, and mostly of all.
  */
 final class Needs {
   private static final int FIRST_ROWS = 1 << 8;
@@ -37,16 +35,17 @@ final class Needs {
   /** By the position of a word in its need. */
   private final List<Words> packed = new ArrayList<>(1);
 
-  private final List<List<Need.Part>> kinds = new ArrayList<>();
+  private final List<NeedPattern> kinds = new ArrayList<>();
   private final Object2IntOpenHashMap<List<Need.Part>> numbers = new Object2IntOpenHashMap<>(2);
   private int wholeKinds;
 
   /** The number of the kind that was packed last, or 0. */
   private int lastKind;
 
+  private @Nullable NeedPattern lastPattern;
+
   private @Nullable Need[] objects = new Need[0];
   private long objectBytes;
-  private Need last = Need.NOTHING;
 
   Needs(Rows rows) {
     this.rows = rows;
@@ -59,12 +58,12 @@ final class Needs {
     }
     long word = packed.getFirst().get(row);
     if (word >= 0) {
-      return word == 0 ? Need.NOTHING : new Need(partsOf(word));
+      return word == 0 ? Need.NOTHING : needOf(word);
     }
-    var parts = new ArrayList<>(partsOf(word));
+    var parts = new ArrayList<>(needOf(word).parts());
     for (int next = 1; word < 0; next++) {
       word = packed.get(next).get(row);
-      parts.addAll(partsOf(word));
+      parts.addAll(needOf(word).parts());
     }
     return new Need(List.copyOf(parts));
   }
@@ -77,10 +76,8 @@ final class Needs {
     if (row >= objects.length) {
       objects = Arrays.copyOf(objects, row + row / 2 + 4);
     }
-    // Neighbours mostly have the same need, and then share one object.
-    last = last.equals(need) ? last : need;
-    objects[row] = last;
-    objectBytes += bytesOf(last);
+    objects[row] = need;
+    objectBytes += bytesOf(need);
   }
 
   void forget(int row) {
@@ -126,54 +123,35 @@ final class Needs {
 
   /** Zero if the parts do not fit a word. */
   private long wordOf(List<Need.Part> parts) {
-    long time = parts.getFirst().through();
+    long time = NeedPattern.timeOf(parts);
     if (timeOf(time) != time) {
       return 0;
     }
-    if (lastKind == 0 || !isOfKind(parts, kinds.get(lastKind - 1))) {
-      lastKind = numberOf(shifted(parts, -time));
+    NeedPattern pattern = NeedPattern.of(parts, lastPattern);
+    if (pattern != lastPattern) {
+      lastPattern = pattern;
+      lastKind = numberOf(pattern);
     }
     return lastKind == 0 ? 0 : (long) lastKind << TIME_BITS | (time & (1L << TIME_BITS) - 1);
   }
 
-  private static boolean isOfKind(List<Need.Part> parts, List<Need.Part> kind) {
-    boolean same = parts.size() == kind.size();
-    for (int i = 0; same && i < parts.size(); i++) {
-      Need.Part part = parts.get(i);
-      same =
-          part.stream() == kind.get(i).stream()
-              && part.through() - parts.getFirst().through() == kind.get(i).through()
-              && part.depots().equals(kind.get(i).depots());
-    }
-    return same;
-  }
-
   /** Zero if it is new, and there is no room for it. */
-  private int numberOf(List<Need.Part> kind) {
+  private int numberOf(NeedPattern pattern) {
+    List<Need.Part> kind = pattern.parts();
     int number = numbers.getInt(kind);
     boolean isWhole = kind.size() > 1;
     if (number != 0 || kinds.size() == MOST_KINDS || (isWhole && wholeKinds == MOST_WHOLE_KINDS)) {
       return number;
     }
     wholeKinds += isWhole ? 1 : 0;
-    kinds.add(kind);
+    kinds.add(pattern);
     numbers.put(kind, kinds.size());
     objectBytes += bytesOf(new Need(kind));
     return kinds.size();
   }
 
-  private List<Need.Part> partsOf(long word) {
-    return shifted(kinds.get((int) ((word & ~ANOTHER_FOLLOWS) >>> TIME_BITS) - 1), timeOf(word));
-  }
-
-  /** A time may wrap around, and does so again when it is shifted back. */
-  private static List<Need.Part> shifted(List<Need.Part> parts, long millis) {
-    var shifted = new Need.Part[parts.size()];
-    for (int i = 0; i < shifted.length; i++) {
-      Need.Part part = parts.get(i);
-      shifted[i] = new Need.Part(part.stream(), part.through() + millis, part.depots());
-    }
-    return List.of(shifted);
+  private Need needOf(long word) {
+    return kinds.get((int) ((word & ~ANOTHER_FOLLOWS) >>> TIME_BITS) - 1).at(timeOf(word));
   }
 
   private static long timeOf(long word) {
@@ -182,7 +160,7 @@ final class Needs {
 
   private static long bytesOf(Need need) {
     long bytes = OBJECT_BYTES;
-    for (Need.Part part : need.parts()) {
+    for (Need.Part part : NeedPattern.withAnyTimes(need.parts())) {
       bytes += bytesOf(part);
     }
     return bytes;

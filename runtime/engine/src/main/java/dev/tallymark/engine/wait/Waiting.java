@@ -8,10 +8,12 @@ import dev.tallymark.engine.query.Machine;
 import dev.tallymark.engine.query.QueryBuilder;
 import dev.tallymark.engine.query.Scope;
 import dev.tallymark.engine.store.Bits;
+import dev.tallymark.engine.store.NeedUnion;
 import dev.tallymark.engine.store.RowHeap;
 import dev.tallymark.engine.store.Rows;
 import dev.tallymark.engine.store.SpillArea;
 import dev.tallymark.engine.store.Store;
+import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
@@ -24,6 +26,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +66,7 @@ public final class Waiting {
   private final boolean wakesOneByOne;
 
   private final RowHeap ready;
+  private final NeedUnion union = new NeedUnion();
 
   // Rows that have left the store's indexes, but not yet their heap.
   private final Bits cancelled = new Bits();
@@ -94,6 +98,32 @@ public final class Waiting {
         waits.stream()
             .anyMatch(
                 wait -> wait instanceof Wait.Close close && close.owners() instanceof Wait.Group);
+  }
+
+  /**
+   * A row watches its first wait that is not met, and is woken again for each later one. So those
+   * that seem to end last should come first.
+   */
+  public static List<Wait> latestFirst(List<Wait> waits) {
+    return waits.size() < 2
+        ? waits
+        : waits.stream().sorted(Comparator.comparingLong(Waiting::distanceOf).reversed()).toList();
+  }
+
+  private static long distanceOf(Wait wait) {
+    return wait.through().stream().mapToLong(Waiting::constantIn).min().orElse(Time.FOR_EVER);
+  }
+
+  private static long constantIn(Term time) {
+    if (!(time instanceof Term.Call(Functor functor, List<Term> terms, _))
+        || !(terms.getLast() instanceof Term.Numeric(long millis, _))) {
+      return 0;
+    }
+    return switch (functor) {
+      case ADD -> constantIn(terms.getFirst()) + millis;
+      case SUBTRACT -> constantIn(terms.getFirst()) - millis;
+      default -> 0;
+    };
   }
 
   /** Whether to {@link #watch} a row may take as long as its group of depots is large. */
@@ -294,8 +324,7 @@ public final class Waiting {
         }
       }
     }
-    return new Covered(
-        row, stamp, needed.size() == 1 ? new Need(List.copyOf(needed)) : Need.of(needed));
+    return new Covered(row, stamp, union.of(needed));
   }
 
   /** Reports every wait of every row that the cut does not meet. */
