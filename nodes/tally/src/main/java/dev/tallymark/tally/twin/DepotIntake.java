@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -99,6 +99,7 @@ final class DepotIntake {
   private final OldestFirst<Depot> oldestFirst = new OldestFirst<>();
   private final Set<String> withoutCredit = new LinkedHashSet<>();
 
+  private Rival unsatisfied = Rival.BEHIND;
   private long backlog;
   private long queued;
   private long uncountedBytes;
@@ -163,10 +164,10 @@ final class DepotIntake {
       pass(blocked.getFirst());
       took = true;
     }
-    if (strongestRival() instanceof Rival rival) {
-      share.beginTurn(rival, now());
-    } else {
+    if (blocked.isEmpty() && evaluations.areAtRest()) {
       share.beginFreeTurn(now());
+    } else {
+      share.beginTurn(blocked.isEmpty() ? unsatisfied : Rival.LIVE, now());
     }
     while (share.hasTimeLeft()) {
       if (!history.round()) {
@@ -182,11 +183,16 @@ final class DepotIntake {
     return took;
   }
 
-  private @Nullable Rival strongestRival() {
-    if (!blocked.isEmpty() || evaluations.awake().anyMatch(id -> claimOf(id) == Rival.LIVE)) {
-      return Rival.LIVE;
-    }
-    return evaluations.awake().map(this::claimOf).max(Comparator.naturalOrder()).orElse(null);
+  /**
+   * To be called when the programs have had their turn. Only those that it was too short for claim
+   * more time, since among thousands some live one is woken before nearly every turn.
+   */
+  void noteWorkLeft() {
+    unsatisfied =
+        (hasWaiting() ? evaluations.awake() : Stream.<Long>empty())
+            .map(this::claimOf)
+            .max(Comparator.naturalOrder())
+            .orElse(Rival.BEHIND);
   }
 
   private Rival claimOf(long program) {
