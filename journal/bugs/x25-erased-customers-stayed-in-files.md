@@ -11,10 +11,10 @@
 | on the shards, in a join of bookings with no bound | a later scan must still find the booking | Under a retention `KeptKeys` refuses the join, and a first retention is refused while it runs | `PurgeTest`, and a mutant |
 | on the shards, beside a reader whose successor was only scheduled | [the check looked at the newest run](w62-a-late-read-dropped-true-rows.md) | it looks at all | `PurgeTest`, `ErasureIT` |
 
-**Which columns hold a reference's keys.** No schema says so, and the join that leaked did not read the reference. We go by the column's name. That alone would refuse every unbounded join of parcels in a fleet with `cancelled(parcel key)`, so a stream's first symbol does not count. We first let it count where the program reads that reference, and that refused an ordinary wait until `due` beside `cancelled`. A state is left alone, since its own rules say how long it holds a tuple.
+**Which columns hold a reference's keys.** No schema says so, and the join that leaked did not read the reference. We go by the column's name, and by the variables that link a column to the key (`SameValues`). That alone would refuse every unbounded join of parcels in a fleet with `cancelled(parcel key)`, so a stream's first symbol does not count. We first let it count where the program reads that reference, and that refused an ordinary wait until `due` beside `cancelled`. A state is left alone, since its own rules say how long it holds a tuple.
 
 **Cost.** A tally node with no twin merges files at each step, as the others do. After a question, a step costs each depot's node one flush and a small merge, and the catalog 64 empty entries. That was not timed.
 
 **What is left.**
-- `purged_through` is the time as of which reads are refused. It rises before the files are rewritten, and no node reports when it has finished. `ValuesThatNobodyNeedsTest` shows that, as a known bug.
-- A join that an earlier build accepted goes on, and so does one that keeps the keys under another name or as its stream's first symbol.
+- `purged_through` is the time as of which reads are refused. It rises before the files are rewritten, and no node reports when it has finished. `ValuesThatNobodyNeedsTest` shows that, as a known bug. A true report was designed, and not built. Each tally node and each of the office's would tell the catalog when its `StorePurge` has ended, and the least would be shown. The office and the shared arrangements know their times. A program's own copy of a reference does not: its rows go as the engine sweeps, and leave a checkpoint only when its layers are merged. Without that time the report would be one more false promise.
+- A join that an earlier build accepted goes on, and so does one that keeps the keys as its stream's first symbol, or under another name without reading the reference. A derived relation is judged by its columns' names alone, since a plan's tables are not the program's relations. `PurgeTest` has that as a known bug.

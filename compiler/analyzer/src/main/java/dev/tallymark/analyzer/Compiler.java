@@ -174,7 +174,9 @@ public final class Compiler {
     return Result.of(
         unbounded.isPresent()
                 || run.readsLate
-                || (goesOn && keptMillis == Time.FOR_EVER && KeptKeys.in(made.plan).isPresent())
+                || (goesOn
+                    && keptMillis == Time.FOR_EVER
+                    && KeptKeys.in(run.own.program(), made.plan).isPresent())
             ? made.lookBack.readingLateBy(keptMillis)
             : made.lookBack,
         List.of());

@@ -9,27 +9,29 @@ import dev.tallymark.analyzer.plan.Stage;
 import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Diagnostic;
+import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Type;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Finds a join that keeps a reference's keys for ever, so that an erased customer would stay in it.
- * A stream's column holds such keys if it has the name of a reference's only key column.
+ * A stream's column holds such keys if it has the name of a reference's only key column, or if the
+ * rules look that key up by it.
  */
 final class KeptKeys {
   private KeptKeys() {}
 
-  static Optional<Diagnostic> in(Plan plan) {
+  static Optional<Diagnostic> in(Program program, Plan plan) {
     for (Relation reference : plan.schema().references()) {
-      List<Integer> key = Reference.of(reference).key();
-      Column column = reference.columns().get(key.getFirst());
-      if (key.size() == 1 && column.type() == Type.SYMBOL && isInFacts(plan, column)) {
+      for (String column : columnsWithKeysOf(reference, program, plan)) {
         for (Stage stage : plan.stages()) {
           for (Table table : stage.tables()) {
-            if (table.relation().columnNames().contains(column.name())
+            if (table.relation().columnNames().contains(column)
                 && isJoinedForEver(plan, stage, table)) {
               return Optional.of(refusal(table, reference, column));
             }
@@ -41,16 +43,31 @@ final class KeptKeys {
   }
 
   /** Nearly every join goes by what its streams are about, such as parcels, so that is left out. */
-  private static boolean isInFacts(Plan plan, Column key) {
-    return plan.schema().streams().stream()
-        .filter(one -> !one.isReference() && plan.streams().contains(one.name()))
-        .anyMatch(
-            one -> {
-              int column = one.columnNames().indexOf(key.name());
-              return column >= 0
-                  && column != one.indexOf(Column.Role.OWNER)
-                  && column != Subjects.columnOf(one);
-            });
+  private static Set<String> columnsWithKeysOf(Relation reference, Program program, Plan plan) {
+    List<Integer> keys = Reference.of(reference).key();
+    Column key = reference.columns().get(keys.getFirst());
+    var names = new TreeSet<String>();
+    if (keys.size() > 1 || key.type() != Type.SYMBOL) {
+      return names;
+    }
+    Set<SameValues.Place> alike =
+        plan.streams().contains(reference.name())
+            ? SameValues.as(new SameValues.Place(reference.name(), keys.getFirst()), program)
+            : Set.of();
+    for (Relation stream : plan.schema().streams()) {
+      if (stream.isReference() || !plan.streams().contains(stream.name())) {
+        continue;
+      }
+      for (int column = 0; column < stream.columns().size(); column++) {
+        String name = stream.columns().get(column).name();
+        if ((name.equals(key.name()) || alike.contains(new SameValues.Place(stream.name(), column)))
+            && column != stream.indexOf(Column.Role.OWNER)
+            && column != Subjects.columnOf(stream)) {
+          names.add(name);
+        }
+      }
+    }
+    return names;
   }
 
   /** A state's own rules say how long it has a tuple, and a reference's rows are purged. */
@@ -74,11 +91,11 @@ final class KeptKeys {
         || (compaction instanceof Compaction.Superseded rows && !rows.by().equals(rows.relation()));
   }
 
-  private static Diagnostic refusal(Table table, Relation reference, Column key) {
+  private static Diagnostic refusal(Table table, Relation reference, String column) {
     return Diagnostic.error(
             "keeps-erased",
             "this would keep each `%s` for ever, also after it is erased from `%s`"
-                .formatted(key.name(), reference.name()),
+                .formatted(column, reference.name()),
             table.relation().span(),
             "a fact of any later time may join these rows")
         .help(

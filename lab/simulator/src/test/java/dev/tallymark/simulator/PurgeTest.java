@@ -495,6 +495,31 @@ class PurgeTest {
   }
 
   @Test
+  void alsoUnderAnotherNameByWhichItLooksTheCustomerUp() {
+    String inOneRule =
+        ".decl o(s: symbol) .output o o(s) :- scan{parcel: p, status: s, at: t}, booked{parcel: p, at: u}, u >= t, account{customer: s} @ u%s.";
+
+    assertThat(refusalsOf(inOneRule.formatted("")))
+        .extracting(Diagnostic::code)
+        .containsExactly("keeps-erased");
+    assertThat(refusalsOf(inOneRule.formatted(", u <= t + 7d"))).isEmpty();
+  }
+
+  @Test
+  @KnownBug("keeps-erased")
+  void andInARelationThatItDerives() {
+    String rules =
+        """
+        .decl known(p: symbol, c: symbol)
+        known(p, c) :- booked{parcel: p, customer: c, at: t}, account{customer: c} @ t.
+        .decl o(c: symbol) .output o
+        o(c) :- known(p, c), scan{parcel: p}.
+        """;
+
+    assertThat(refusalsOf(rules)).extracting(Diagnostic::code).containsExactly("keeps-erased");
+  }
+
+  @Test
   void aTallyNodeWithNoTwinErasesItsFilesAtEachStepToo() {
     var three = new OfficeFleet(1, 2, 3, 1).withOffice();
     three.retain(RETENTION);
