@@ -28,10 +28,12 @@ All of this was in the simulator.
 | Let a slow node keep its window, beside the line's | An alert waited 639 ms, for 450 | On a thin line the verdict is sometimes wrong, and the two windows then added up. It now takes its bytes out of the line's |
 | Time the jitter with 8 marks at every node | Estimates were often too low, and on a thin line the marks timed each other | One node gets 24, and what they could cause themselves does not count |
 | A share beyond the windows, always | 204 ms for 200 | It now waits 250 ms for room first |
+| Judge each node by its own base, and time a slow one at once | With eight nodes on 256 kbit/s, critical messages took 490 ms at the median and up to 7 s, where they had taken 120 and 192. No test had more than two busy nodes on such a line | The marks that time a thin line wait for each other, so the bases differ. A node was found slow, was timed beside the others' queue, and then hid that. The line's queue is now judged by the nearest node's base, and a node is timed apart only after two verdicts. It takes 123 and 183 ms |
 | End all draining when a node is found slow | A node whose verdict changed at each receipt was never timed | The line and a slow node now drain apart |
 
 ## Cost, and what is left
 - The shares take up to 7.5% of a line of 256 kbit/s from the higher lanes, and add a piece to its queue.
+- With eight busy nodes, the rate is the same as before, to within two points of the line's, and so is the median time of a critical message. The worst is longer: 155 ms for 94 on 2 Mbit/s, and 173 for 118 on 100.
 - While a twin asks for much, a stall of its one depot costs it 250 ms or more, which the second used to hide. An office is not affected. A twin's first long request takes one more round trip.
-- Jitter whose messages overtake each other, as the fault proxy's do, is known within 5 s in all of 120 seeds. Jitter that keeps the order, as TCP does, looks just like a queue until the line has been drained and timed. At 2 MB/s, a lane was still behind after 45 s in 1 or 2 of 100 seeds.
+- Jitter whose messages overtake each other, as the fault proxy's do, is known within 5 s in all of 120 seeds. Jitter that keeps the order, as TCP does, looks just like a queue until the line has been drained and timed. At 2 MB/s, a lane was still behind after 45 s in 2 of 80 seeds.
   Each estimate is only the slowest of 24 marks. Asking whether the delay falls when the window does would need no draining, and was not tried.

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,23 @@ class UplinkTest {
     world.run(10_000);
 
     assertThat(millisToCross(CRITICAL)).isLessThan(200);
+  }
+
+  @Test
+  void andGoesOnDoingSoWhenEightNodesShareTheLine() {
+    List<String> nodes = IntStream.range(0, 8).mapToObj(n -> "t" + n).toList();
+    nodes.stream().skip(2).forEach(this::startTally);
+    List<Line.Channel> seals = nodes.stream().map(node -> channel(node, CRITICAL)).toList();
+    for (int second = -5; second < 120; second++) {
+      if (second == 0) {
+        nodes.forEach(node -> fill(node, 20));
+      }
+      long end = world.now() + 1_000;
+      seals.forEach(seal -> seal.send(new byte[100]));
+
+      assertThat(millisToCross(CRITICAL)).as("in second %d", second).isLessThan(300);
+      world.run(end - world.now());
+    }
   }
 
   @Test

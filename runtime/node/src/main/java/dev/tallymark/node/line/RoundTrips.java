@@ -57,6 +57,11 @@ final class RoundTrips {
     return baseMillis == UNKNOWN ? 0 : baseMillis + jitterMillis;
   }
 
+  /** The quickest, or {@code Long.MAX_VALUE}. */
+  long baseMillis() {
+    return baseMillis;
+  }
+
   long jitterMillis() {
     return jitterMillis;
   }

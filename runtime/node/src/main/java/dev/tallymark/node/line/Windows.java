@@ -22,6 +22,15 @@ final class Windows {
     // How many receipts in a row have shown a queue, and when the first one's mark left.
     private long queuedSamples;
     private long queuedSince;
+    private long receiptAt;
+
+    private long slowSince;
+
+    /**
+     * On a thin line one piece is as long as a queue, and now and then a short message meets none.
+     * So a node is timed beside the others' bytes only once it has been found slow twice.
+     */
+    private boolean isSurelySlow;
 
     /** Else its usual round trip may include a queue. */
     private boolean isTimedOnEmptyLine;
@@ -86,7 +95,9 @@ final class Windows {
     }
 
     boolean beginsTiming(boolean wasDrained, long now) {
-      if (path.awaitsReceipt() || !path.trips.beginsTiming(now, wasDrained)) {
+      if (path.awaitsReceipt()
+          || (isSlow(now) && !isSurelySlow)
+          || !path.trips.beginsTiming(now, wasDrained)) {
         return false;
       }
       isTimedOnEmptyLine =
@@ -127,6 +138,9 @@ final class Windows {
   /** Since when the line has been wanted empty, to be timed. */
   private long drainingSince = Long.MAX_VALUE;
 
+  /** A slow node spares the others the draining. One whose verdict keeps changing must not. */
+  private long mayEndDrainingAt = Long.MIN_VALUE;
+
   Windows(LineLimits limits, long firstSerial, long now) {
     this.limits = limits;
     this.firstSerial = firstSerial;
@@ -164,37 +178,46 @@ final class Windows {
       node.own.forgetQueue();
     }
     // Even the least window has a queue, or else the way is longer. An empty one will tell.
-    LineWindow tightest = node.isSlow(now) ? node.own : line;
+    LineWindow tightest = node.isSlow(now) || node.own.isFull(now) ? node.own : line;
     RoundTrips trips = node.path.trips;
     boolean isInDoubt = tightest.isLeast() || (tightest.isFull(now) && trips.isJitterInDoubt(now));
     if ((isInDoubt && node.path.needsTiming(now)) || (line.isFull(now) && !trips.wasEverTimed())) {
-      if (node.isSlow(now)) {
-        node.ownDrainingSince = Math.min(node.ownDrainingSince, now);
-      } else {
+      if (!node.isSlow(now)) {
         drainingSince = Math.min(drainingSince, now);
+      } else if (node.isSurelySlow) {
+        node.ownDrainingSince = Math.min(node.ownDrainingSince, now);
       }
     }
   }
 
   private void adapt(Node node, Path.Sample sample, long now) {
     long queue = sample.queueMillis();
+    // While nothing was on its way, another node's quick receipt showed nothing.
+    node.queuedSamples = sample.sentAt() > node.receiptAt ? 0 : node.queuedSamples;
+    node.receiptAt = now;
     node.queuedSince = node.queuedSamples == 0 ? sample.sentAt() : node.queuedSince;
     node.queuedSamples = 5 * queue > 4 * limits.queueMillis() ? node.queuedSamples + 1 : 0;
-    long meanwhile = leastQueueBeside(node, node.queuedSince, sample.sentAt(), now);
-    long lately = leastQueueBeside(node, Long.MIN_VALUE, now - 3 * WITNESS_MILLIS, now);
-    if (node.queuedSamples >= SLOW_SAMPLES && meanwhile < limits.queueMillis() / 4) {
+    long meanwhile = mostLineQueue(node, node.queuedSince, sample.sentAt(), now);
+    long lately =
+        node.isSurelySlow
+            ? mostLineQueue(node, Long.MIN_VALUE, now - 3 * WITNESS_MILLIS, now)
+            : meanwhile;
+    if (node.queuedSamples >= SLOW_SAMPLES && isOwnQueue(queue, meanwhile)) {
       if (!node.isSlow(now)) {
-        // It takes its part of the line's window with it, so a mistake adds to no queue.
-        node.own.shrinkTo(sample.ahead().onPath());
-        line.shrinkTo(line.bytes(now) - sample.ahead().onPath());
-        line.forgetQueue();
-        drainingSince = Long.MAX_VALUE;
+        setApart(node, sample.ahead().onPath(), now);
       }
-      anySlowUntil = node.slowUntil = now + limits.timingMillis();
-    } else if (lately != Long.MAX_VALUE && lately > Math.max(limits.queueMillis() / 2, queue / 3)) {
+      node.isSurelySlow |= now - node.slowSince >= WITNESS_MILLIS / 2;
+      node.slowUntil = now + (node.isSurelySlow ? limits.timingMillis() : 2 * WITNESS_MILLIS);
+      anySlowUntil = Math.max(anySlowUntil, node.slowUntil);
+    } else if (lately != Long.MAX_VALUE && !isOwnQueue(queue, lately)) {
       node.slowUntil = Long.MIN_VALUE;
     }
-    long shared = Math.min(queue, leastQueueBeside(node, Long.MIN_VALUE, sample.sentAt(), now));
+    long shared = queue;
+    for (Node other : nodes.values()) {
+      if (canTellOf(other, node, now)) {
+        shared = Math.min(shared, other.path.queueMillisSince(Long.MIN_VALUE, sample.sentAt()));
+      }
+    }
     node.own.receipted(
         sample, sample.ahead().onPath(), node.isSlow(now) ? queue : queue - shared, now);
     if (!node.isSlow(now)) {
@@ -202,14 +225,42 @@ final class Windows {
     }
   }
 
-  /** That other nodes' receipts have shown since then. Each that can tell has met the line's. */
-  private long leastQueueBeside(Node node, long sentAfter, long cameAfter, long now) {
-    long least = Long.MAX_VALUE;
+  /** It takes its part of the line's window with it, so a mistake adds little to the queue. */
+  private void setApart(Node node, long bytes, long now) {
+    node.slowSince = now;
+    node.isSurelySlow = false;
+    node.own.shrinkTo(bytes);
+    line.shrinkTo(Math.max(line.bytes(now) - bytes, limits.restingWindowBytes()));
+    line.forgetQueue();
+    if (now >= mayEndDrainingAt) {
+      mayEndDrainingAt = now + limits.timingMillis();
+      drainingSince = Long.MAX_VALUE;
+    }
+  }
+
+  private boolean isOwnQueue(long queueMillis, long mostLineMillis) {
+    return mostLineMillis < limits.queueMillis() / 2 || mostLineMillis < queueMillis / 8;
+  }
+
+  /**
+   * How long the line's queue can have been, by other nodes' marks. On a thin line the marks that
+   * time it wait for each other, so each node's base is held to be that of the nearest.
+   */
+  private long mostLineQueue(Node node, long sentAfter, long cameAfter, long now) {
+    long nearest = Long.MAX_VALUE;
+    long most = Long.MAX_VALUE;
     for (Node other : nodes.values()) {
-      if (!other.equals(node) && other.isTimedOnEmptyLine && !other.isSlow(now)) {
-        least = Math.min(least, other.path.queueMillisSince(sentAfter, cameAfter));
+      long base = other.path.trips.baseMillis();
+      long queue = other.path.queueMillisSince(sentAfter, cameAfter);
+      nearest = Math.min(nearest, base);
+      if (canTellOf(other, node, now) && queue != Long.MAX_VALUE) {
+        most = Math.min(most, base + queue);
       }
     }
-    return least;
+    return most == Long.MAX_VALUE ? most : most - nearest;
+  }
+
+  private static boolean canTellOf(Node other, Node node, long now) {
+    return !other.equals(node) && other.isTimedOnEmptyLine && !other.isSlow(now);
   }
 }
