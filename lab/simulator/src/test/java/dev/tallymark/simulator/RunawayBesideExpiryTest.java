@@ -26,7 +26,7 @@ class RunawayBesideExpiryTest {
   private static final String ENDLESS_ROW =
       """
       .decl last(item: symbol, at: time)
-      last(i, t) :- packed{item: i, at: t}, !{ packed{item: i, at: u}, t < u, u <= t + 1h }.
+      last(i, t) :- packed{item: i, at: t}, !{ packed{container: i, at: u}, t < u, u <= t + 1h }.
       .decl o(at: time) .output o
       o(t) :- last(i, t), n = range(0, 1000000000000 + strlen(i)), n < 0.
       """;
@@ -41,26 +41,26 @@ class RunawayBesideExpiryTest {
     assertThat(aScanExpiresBeside(RUNAWAY)).as("the scans beside a runaway").isTrue();
   }
 
-  /** Its input has earned it far more work than the quota. */
   @Test
   void andBesideOneThatNeverEndsARowWhichIsSuspended() {
-    var quotas = new Quotas(400_000, 128 << 20, 40);
+    var quotas = new Quotas(100_000, 128 << 20, 40);
     var fleet = new ScriptedFleet(1, 2, 1, quotas, _ -> 1 << 30);
-    assertThat(aScanExpiresBeside(ENDLESS_ROW, fleet)).isTrue();
+    assertThat(aScanExpiresBeside(ENDLESS_ROW, 1_000, 50, fleet)).isTrue();
   }
 
   private static boolean aScanExpiresBeside(String program) {
-    return aScanExpiresBeside(program, new ScriptedFleet(1, 2, 1));
+    return aScanExpiresBeside(program, 12_000, 1_000, new ScriptedFleet(1, 2, 1));
   }
 
-  private static boolean aScanExpiresBeside(String program, ScriptedFleet fleet) {
+  private static boolean aScanExpiresBeside(
+      String program, int items, long turnMillis, ScriptedFleet fleet) {
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(2 * HOUR), OptionalLong.empty()));
     fleet.deploy("seen", Reviser.hits("arrive"));
     var other = fleet.deploy("other", program);
     // Work takes no virtual time, so the turns are spaced out.
-    fleet.busyThreads.slowDown(1_000);
+    fleet.busyThreads.slowDown(turnMillis);
     List<byte[]> packings =
-        IntStream.range(0, 12_000)
+        IntStream.range(0, items)
             .mapToObj(i -> Values.encode(List.of("I" + i, "bag", "d000", HOUR + i)))
             .toList();
     int packed = ScriptedFleet.SCHEMA.streamNumber("packed");

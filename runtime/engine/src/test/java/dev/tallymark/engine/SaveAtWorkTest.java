@@ -13,6 +13,7 @@ import dev.tallymark.seal.Roster;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -107,6 +108,23 @@ class SaveAtWorkTest {
     while (!saving.write(saved, 100)) {}
     answers.clear();
     restore(saved.toByteArray());
+    finish();
+    assertThat(answers).isEqualTo(lastScans(100_000));
+  }
+
+  /** A block lies whole on the heap when it is written, and again when it is read. */
+  @Test
+  void postponedTuplesAreSavedInOrdinaryBlocks() throws IOException {
+    var _ = engine.run(1_000);
+    engine.postponeAfter(-1);
+    scan(100_000);
+    byte[] saved = save();
+    for (var blocks = ByteBuffer.wrap(saved).position(Integer.BYTES); blocks.hasRemaining(); ) {
+      int length = (int) (blocks.getLong() >>> Integer.SIZE);
+      assertThat(length).isLessThan(1 << 18);
+      blocks.position(blocks.position() + length);
+    }
+    restore(saved);
     finish();
     assertThat(answers).isEqualTo(lastScans(100_000));
   }

@@ -65,9 +65,6 @@ public final class RunawayGuard {
   private static final long LEAST_READ_AHEAD_BYTES = 512 << 10;
   private static final long MOST_READ_AHEAD_BYTES = 32 << 20;
 
-  /** Of the quota of work, for one row. */
-  private static final long ROW_PART = 4;
-
   private static final long STRAIN_MILLIS = 5_000;
   private static final long STRAIN_WORK = 100_000_000;
   private static final long FLOOD_BYTES = 256 << 10;
@@ -298,13 +295,15 @@ public final class RunawayGuard {
 
   /**
    * A checkpoint has waited for so many steps, which all went into one row. Until that ends nothing
-   * is saved, so no fact expires and no outbox is trimmed.
+   * is saved, so no fact expires and no outbox is trimmed. A row may take what it could if it came
+   * alone after a rest, but not what other input has earned meanwhile.
    */
-  public void keepsSaveWaiting(long steps) {
-    if (steps > maxWork / ROW_PART) {
+  public synchronized void keepsSaveWaiting(long steps) {
+    long earned = stateBytes * WORK_SAVED_PER_BYTE + foundInputs * WORK_PER_INPUT * multiple;
+    if (steps - earned > maxWork) {
       stop(
-          "it worked for "
-              + maxWork / ROW_PART
+          "it worked for over "
+              + maxWork
               + " steps on one row, and could not be saved meanwhile; look for a huge range, or"
               + " atoms that share no variable");
     }

@@ -193,6 +193,19 @@ class MemoryPoolTest {
     return honest(pool, mebibytes);
   }
 
+  @Test
+  void aRowThatASaveWaitsForEarnsOnlyByWhatItFinds() {
+    RunawayGuard joining = guard();
+    joining.found(200_000, 200_000, 0);
+    joining.keepsSaveWaiting(2_000_000_000);
+    assertThat(joining.stopped()).isEmpty();
+
+    RunawayGuard fed = guard();
+    fed.fed(200_000);
+    fed.keepsSaveWaiting(2_000_000_000);
+    assertThat(fed.stopped()).isPresent();
+  }
+
   private static RunawayGuard honest(MemoryPool pool, long mebibytes) {
     RunawayGuard guard = pool.guard(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
     guard.fed(mebibytes * MIB / 100);
