@@ -14,7 +14,6 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N62 | A resharding beside a state is accepted, and never ends | `ReshardingTest.aReshardingThatIsAccepted…` |
 | N62 | A resharding leaves one node's progress behind, and `waves` stops both twins of a shard | none. Both are races |
 | N64 | `why` refuses a parcel with no alert as `too-large` | `WhyOfTheRoomsAlertTest` |
-| N64 | `apply` gives up while an edit is planned | none. It depends on the machine's speed |
 | N41 | Answers wait for depots or streams that they do not need | `CrowdedPaceTest.andSoItDoesWithNoRoomAtAll`, three in `NeedlessWaitsTest`, and `CatchUpTest.norDoesASealedRowWait…`, which were there already |
 | M24 | The seal of a tuple that holds gets 410 | `SealsOfTuplesTest` |
 | M24 | `versions` names the wrong table | none |

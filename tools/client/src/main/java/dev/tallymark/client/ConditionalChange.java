@@ -87,6 +87,11 @@ public final class ConditionalChange {
     return inDoubt;
   }
 
+  /** A try that is still under way may make the change too. */
+  void noteDoubt() {
+    inDoubt = true;
+  }
+
   private Reply change(HttpRequest request, String readAt, OnConflict onConflict, Sender sender)
       throws IOException, InterruptedException {
     if (tag.isEmpty()) {
@@ -121,10 +126,14 @@ public final class ConditionalChange {
     tag.ifPresent(value -> conditional.header("If-Match", value));
     try {
       Reply reply = sender.send(conditional.build());
-      inDoubt |= !reply.isDefinite();
+      if (!reply.isDefinite()) {
+        noteDoubt();
+      }
       return reply;
     } catch (IOException e) {
-      inDoubt |= !(e instanceof ConnectException || e instanceof HttpConnectTimeoutException);
+      if (!(e instanceof ConnectException || e instanceof HttpConnectTimeoutException)) {
+        noteDoubt();
+      }
       throw e;
     }
   }

@@ -84,17 +84,28 @@ final class Nodes {
 
   JsonNode call(String method, String path, String body, BiConsumer<URI, IOException> onFailure)
       throws IOException, InterruptedException {
-    Optional<Retries.Hedge> hedge =
-        HEDGED.matcher(method + " " + path).matches()
-            ? Optional.of(hedges.forBody(body.length()))
-            : Optional.of(hedges.onceTheNodeHangs()).filter(_ -> method.equals("GET"));
     var change = new ConditionalChange();
+    Optional<Retries.Hedge> hedge =
+        PLANNED.matcher(method + " " + path).matches()
+            ? Optional.of(onceAPlannerHangs(change))
+            : HEDGED.matcher(method + " " + path).matches()
+                ? Optional.of(hedges.forBody(body.length()))
+                : Optional.of(hedges.onceTheNodeHangs()).filter(_ -> method.equals("GET"));
     try {
       return retries.insist(
           node -> once(request(node, path), method, path, body, change), hedge, onFailure);
     } catch (Refused e) {
       throw e.status() == 412 && change.isInDoubt() ? new Superseded() : e;
     }
+  }
+
+  /** Another node would plan from the beginning, so one that lives is left to finish. */
+  private Retries.Hedge onceAPlannerHangs(ConditionalChange change) {
+    return node -> {
+      Thread.sleep(patience.attempt());
+      hedges.onceTheNodeHangs().awaitOverdue(node);
+      change.noteDoubt();
+    };
   }
 
   /** Asks each node once at most, and gives nothing if none has a definite reply. */
@@ -119,11 +130,10 @@ final class Nodes {
     if (body.length() < MIN_BODY_CHARS && !plans) {
       return parse(change.attempt(request.build(), this::exchange));
     }
-    // A table or a program cannot be split, so on a slow line or at a slow node each try gets more
-    // time than the last.
+    // A large body cannot be split, so on a slow line each try gets more time than the last.
     long usual = patience.attempt().toMillis();
     long most = (plans ? 9 * usual : usual) + body.length() / SLOW_CHARS_A_MILLI;
-    long limit = Math.clamp(3 * tooShortMillis, usual, most);
+    long limit = plans ? most : Math.clamp(3 * tooShortMillis, usual, most);
     try {
       request.timeout(Duration.ofMillis(limit));
       JsonNode reply = parse(change.attempt(request.build(), this::exchange));

@@ -51,6 +51,33 @@ class HungNodeTest {
   }
 
   @Test
+  void aDeployGetsPastAHungNode() throws Exception {
+    List<URI> tallies = List.of(hung(), nodes.start(_ -> Reply.ok("{'name': 'p'}")));
+    var client = new TallyClient(tallies, "token", new Patience(Duration.ofSeconds(1), DAY, DAY));
+
+    assertThat(client.add("p", "rules").has("name")).isTrue();
+  }
+
+  @Test
+  void aNodeThatPlansForLongIsLeftToFinish() throws Exception {
+    var plans = new AtomicInteger();
+    URI slow =
+        nodes.start(
+            request -> {
+              if (request.method().equals("PUT")) {
+                plans.incrementAndGet();
+                Thread.sleep(3_000);
+              }
+              return Reply.ok("{'name': 'p'}");
+            });
+    var client =
+        new TallyClient(List.of(slow), "token", new Patience(Duration.ofSeconds(2), DAY, DAY));
+
+    assertThat(client.add("p", "rules").has("name")).isTrue();
+    assertThat(plans).hasValue(1);
+  }
+
+  @Test
   void soDoAQuestionAndAWhy() throws Exception {
     URI serving =
         nodes.start(
