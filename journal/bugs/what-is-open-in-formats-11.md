@@ -10,7 +10,7 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N55 | A backfill does the same while it lasts. `whole` comes too soon, and a checkpoint with over 256 MiB of postponed tuples cannot be read | none |
 | N57 | A pause of all the other tally nodes at once, of over 3 s, keeps a rebooted site waiting for a dead one | `RestoredSiteTest.norDoesAPauseOfTheOther…` |
 | N60 | An edit of a large state occupies a node's first thread | none |
-| N61 | A finished pickup that was due next year bars every change | `OrdinaryWorkAfterExpiryTest.aFinishedPickup…` |
+| N61 | A finished pickup that was due next year bars every change of a program that waits at the depots, or reads a reference as of the pickup | none |
 | N62 | A resharding beside a state is accepted, and never ends | `ReshardingTest.aReshardingThatIsAccepted…` |
 | N62 | A resharding leaves one node's progress behind, and `waves` stops both twins of a shard | none. Both are races |
 | N64 | `why` refuses a parcel with no alert as `too-large` | `WhyOfTheRoomsAlertTest` |

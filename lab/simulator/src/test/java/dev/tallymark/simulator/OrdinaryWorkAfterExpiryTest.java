@@ -27,9 +27,16 @@ class OrdinaryWorkAfterExpiryTest {
                   """
                   .stream scan(parcel: symbol, depot: symbol owner, at: time clock, status: symbol, due: time)
                   .reference cancelled(parcel: symbol key, at: time clock)
+                  .reference account(customer: symbol key, at: time clock)
                   .static zone(depot: symbol, name: symbol)
                   """))
           .orElseThrow();
+  private static final String LATE =
+      """
+      .decl o(parcel: symbol) .output o
+      o(p) :- scan{parcel: p, depot: d, at: t, status: "pickup", due: e}, t <= e, %s,
+              !{ scan{parcel: p, at: u, status: "done"}, t < u, u <= e }.
+      """;
 
   private final OfficeFleet fleet = new OfficeFleet(SCHEMA, 1, 2, 2, 1).withOffice();
   private final Reviser ann = new Reviser(fleet.nodes, "t0");
@@ -58,14 +65,51 @@ class OrdinaryWorkAfterExpiryTest {
   }
 
   @Test
-  @KnownBug("an edit with no wait open")
   void aFinishedPickupThatWasDueNextYearBarsNoEdit() {
-    String late =
-        """
-        .decl o(parcel: symbol) .output o
-        o(p) :- scan{parcel: p, at: t, status: "pickup", due: e}, t <= e, !cancelled{parcel: p} @ e,
-                !{ scan{parcel: p, at: u, status: "done"}, t < u, u <= e }.
-        """;
+    editAfterAFinishedPickup("!cancelled{parcel: p} @ e");
+  }
+
+  @Test
+  void norIfItReadsAnotherKeyAsOfItsDeadline() {
+    editAfterAFinishedPickup("account{customer: d} @ e + 1");
+  }
+
+  @Test
+  void anOpenPickupBesideSuchAReadIsNeverDroppedInSilence() {
+    String late = LATE.formatted("account{customer: d} @ e + 1");
+    fleet.retain(5 * DAY);
+    fleet.change("account", false, "d000", 1L);
+    Deployment program = fleet.deploy("late", late);
+    fleet.send("scan", "P", "d000", HOUR, "pickup", 16 * DAY);
+    expire();
+
+    ReplaceOutcome outcome = ann.replace(program, late.replace("t <= e,", "t <= e, p != \"Z\","));
+    fleet.nodes.world.setWallMillis(17 * DAY);
+    fleet.close(17 * DAY, "d000", "d001", OfficeFleet.OFFICE);
+
+    assertThat(fleet.rows(program)).as("after %s", outcome).containsExactly(List.of("P"));
+  }
+
+  @Test
+  void norIsOneThatWaitsOnlyForTheOffice() {
+    String late = LATE.formatted("account{customer: d} @ e + 1");
+    fleet.retain(5 * DAY);
+    fleet.change("account", false, "d000", 1L);
+    Deployment program = fleet.deploy("late", late);
+    fleet.send("scan", "P", "d000", HOUR, "pickup", 15 * DAY);
+    expire();
+    fleet.nodes.world.setWallMillis(16 * DAY);
+    fleet.close(16 * DAY, "d000", "d001");
+
+    ReplaceOutcome outcome = ann.replace(program, late.replace("t <= e,", "t <= e, p != \"Z\","));
+    fleet.nodes.world.setWallMillis(17 * DAY);
+    fleet.close(17 * DAY, "d000", "d001", OfficeFleet.OFFICE);
+
+    assertThat(fleet.rows(program)).as("after %s", outcome).containsExactly(List.of("P"));
+  }
+
+  private void editAfterAFinishedPickup(String read) {
+    String late = LATE.formatted(read);
     fleet.retain(5 * DAY);
     Deployment program = fleet.deploy("late", late);
     fleet.send("scan", "P", "d000", HOUR, "pickup", 365 * DAY);

@@ -1,5 +1,7 @@
 package dev.tallymark.analyzer.rewrite;
 
+import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Step;
@@ -19,6 +21,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Turns each rule into a join that finds candidates and one {@code Decide} for each point that must
@@ -184,14 +188,45 @@ public final class SplitAtPoints {
    * elsewhere.
    */
   private Point next(String head, Schedule schedule) {
-    return schedule.rest().stream()
-        .filter(literal -> waits(literal) && schedule.ready(literal))
-        .map(Point.class::cast)
+    List<Point> ready =
+        schedule.rest().stream()
+            .filter(literal -> waits(literal) && schedule.ready(literal))
+            .map(Point.class::cast)
+            .toList();
+    return ready.stream()
         .min(
             Comparator.comparing((Point point) -> feeds.recurses(head, point))
                 .thenComparing(point -> point instanceof Literal.Aggregate)
-                .thenComparing(point -> NoneBetween.of(point).isEmpty()))
+                .thenComparing(point -> NoneBetween.of(point).isEmpty())
+                .thenComparing(point -> readsAsOfAnotherDeadline(point, ready)))
         .orElseThrow();
+  }
+
+  /** No fact refutes such a read before its time, so the other wait thins the candidates out. */
+  private boolean readsAsOfAnotherDeadline(Point point, List<Point> ready) {
+    Predicate<Point> isARead =
+        one ->
+            Literals.atoms(draft.asWritten(one).body()).stream()
+                .allMatch(atom -> names.relation(atom.relation()).isReference());
+    return isARead.test(point)
+        && ready.stream()
+            .filter(isARead.negate())
+            .flatMap(this::endsOf)
+            .anyMatch(
+                deadline ->
+                    endsOf(point)
+                        .map(deadline::minus)
+                        .allMatch(
+                            sooner ->
+                                sooner.isConstant()
+                                    && 0 <= sooner.constant()
+                                    && sooner.constant() <= 1));
+  }
+
+  private Stream<Linear> endsOf(Point point) {
+    return needs.need(draft.asWritten(point)).stream()
+        .flatMap(wait -> wait.through().stream())
+        .map(Linear::of);
   }
 
   private Optional<Term> order(Clause clause, Point point) {

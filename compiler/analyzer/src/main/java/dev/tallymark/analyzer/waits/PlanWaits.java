@@ -36,7 +36,8 @@ public record PlanWaits(
     var ways = new PlanWays(plan);
     long age = progress - (next.first() - 1);
     List<WaitingStep> steps = WaitingStep.in(ways);
-    List<WaitingStep> lasting = steps.stream().filter(one -> one.longestMillis() > age).toList();
+    List<WaitingStep> lasting =
+        steps.stream().filter(one -> !one.trails() && one.longestMillis() > age).toList();
     boolean atDepots = lasting.stream().anyMatch(one -> one.stage() == 0);
     // A candidate that moves between shards could be missed at both.
     boolean atShards = lasting.stream().anyMatch(WaitingStep::crossesStages);
@@ -44,7 +45,9 @@ public record PlanWaits(
     for (Placed placed : ways.steps()) {
       if (placed.step() instanceof Step.Rank) {
         atShards |= next.ofAllRules();
-      } else if (placed.step() instanceof Step.Join join && ways.inputsOf(join).size() > 1) {
+      } else if (placed.step() instanceof Step.Join join
+          && ways.inputsOf(join).size() > 1
+          && !ways.fetchesWhatWasFound(join)) {
         Optional<Atom> oldest = ways.oldestInputOf(join);
         boolean isUnordered = oldest.isEmpty() && next.ofAllRules();
         atDepots |= isUnordered && placed.stage() == 0;

@@ -161,6 +161,109 @@ final class PlanWays {
                                 wait -> reaches(wait, decide.head().arguments().get(column))));
   }
 
+  /** Whether its candidates have each passed a wait on a shard that ends no sooner than its own. */
+  boolean trails(Step.Decide step) {
+    return step.need().stream()
+        .allMatch(
+            wait ->
+                wait.through().stream().anyMatch(end -> hasWaitedUntil(step.candidate(), end, 0)));
+  }
+
+  /**
+   * Whether it only fetches the reference's row that a {@linkplain #trails trailing} step has
+   * found, and no longer wait follows. That row is there, so nothing waits to meet it.
+   */
+  boolean fetchesWhatWasFound(Step.Join join) {
+    List<Atom> inputs = inputsOf(join);
+    return inputs.size() == 2
+        && inputs.stream().anyMatch(found -> inputs.stream().anyMatch(row -> hasFound(found, row)))
+        && steps.stream()
+            .allMatch(
+                one ->
+                    !(one.step instanceof Step.Decide later)
+                        || trails(later)
+                        || !beneath(List.of(later.candidate().relation()))
+                            .contains(join.head().relation()));
+  }
+
+  private boolean hasFound(Atom found, Atom row) {
+    List<Step> sources = deriving(found.relation());
+    return !found.equals(row)
+        && readsOnlyReferences(row)
+        && sources.size() == 1
+        && sources.getFirst() instanceof Step.Decide decide
+        && decide.point() instanceof Literal.Aggregate latest
+        && Literals.atoms(latest.body()).stream().allMatch(this::readsOnlyReferences)
+        && decide.head().arguments().contains(latest.result())
+        && row.arguments()
+            .contains(found.arguments().get(decide.head().arguments().indexOf(latest.result())))
+        && trails(decide);
+  }
+
+  private boolean readsOnlyReferences(Atom atom) {
+    return beneath(List.of(atom.relation())).stream()
+        .filter(this::isStream)
+        .allMatch(name -> relation(name).isReference());
+  }
+
+  private boolean hasWaitedUntil(Atom row, Term time, int depth) {
+    List<Placed> sources = byHead.getOrDefault(row.relation(), List.of());
+    if (sources.isEmpty()
+        || depth > MOST_STEPS_DEEP
+        || !row.arguments().containsAll(Variables.of(time))) {
+      return false;
+    }
+    for (Placed source : sources) {
+      List<Term> head = source.step.head().arguments();
+      Term own = Substitution.by(one -> head.get(row.arguments().indexOf(one))).apply(time);
+      boolean hasWaited =
+          switch (source.step) {
+            case Step.Decide decide ->
+                (source.stage > 0
+                        && decide.need().stream()
+                            .anyMatch(wait -> reaches(wait, own, decide.candidate())))
+                    || hasWaitedUntil(decide.candidate(), own, depth + 1);
+            case Step.Join join ->
+                inputsOf(join).stream().anyMatch(input -> hasWaitedUntil(input, own, depth + 1));
+            case Step.Rank _ -> false;
+          };
+      if (!hasWaited) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** It goes by what a candidate's values were computed from, as in {@code asOf = due + 1}. */
+  private boolean reaches(Wait wait, Term time, Atom candidate) {
+    List<Step> sources = deriving(candidate.relation());
+    if (reaches(wait, time) || sources.isEmpty() || !(wait instanceof Wait.Close close)) {
+      return reaches(wait, time);
+    }
+    for (Step source : sources) {
+      var defined = new HashMap<Variable, Term>();
+      for (Literal literal : source instanceof Step.Join join ? join.body() : List.<Literal>of()) {
+        if (literal instanceof Comparison(_, Variable name, Term.Call value, _)
+            && isEquality(literal, (_, _) -> true)) {
+          defined.put(name, value);
+        }
+      }
+      List<Term> values = Substitution.of(defined).terms(source.head().arguments());
+      Substitution inPlace =
+          Substitution.by(
+              one ->
+                  candidate.arguments().contains(one)
+                      ? values.get(candidate.arguments().indexOf(one))
+                      : one);
+      if (!reaches(
+          new Wait.Close(close.stream(), close.owners(), inPlace.terms(close.through())),
+          inPlace.apply(time))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private static boolean reaches(Wait wait, Term time) {
     return wait instanceof Wait.Close close
         && !close.mayNameNoDepot()

@@ -25,6 +25,8 @@ import java.util.OptionalInt;
  * @param model the position among the plan's waiting steps of the one whose candidates these are.
  *     That is another only for {@linkplain TakeOver those that it has taken over}.
  * @param crossesStages whether its candidates have passed a wait in another stage
+ * @param trails whether they have passed a wait that ends no sooner than this one. It then holds no
+ *     open wait of its own, only rows that the old version is about to give.
  */
 public record WaitingStep(
     int stage,
@@ -33,7 +35,8 @@ public record WaitingStep(
     boolean tellsItsAge,
     long longestMillis,
     int model,
-    boolean crossesStages) {
+    boolean crossesStages,
+    boolean trails) {
   /** Begins the name of each relation that a take-over adds. Its model's position follows. */
   static final String TAKEN = "taken over/";
 
@@ -65,6 +68,7 @@ public record WaitingStep(
               false,
               RetentionLag.UNBOUNDED,
               model,
+              false,
               false));
     }
     return List.copyOf(own);
@@ -81,7 +85,7 @@ public record WaitingStep(
 
   /** The candidates of facts before {@code first} are among those from before this time. */
   public long oldBefore(long first) {
-    return tellsItsAge ? first : Time.FOR_EVER;
+    return trails ? Time.NEVER : tellsItsAge ? first : Time.FOR_EVER;
   }
 
   private static long longestMillis(Step.Decide step, FactWay way) {
@@ -125,6 +129,7 @@ public record WaitingStep(
                 .max()
                 .orElse(RetentionLag.UNBOUNDED),
             at,
-            each.stream().flatMap(way -> way.waitsIn().stream()).anyMatch(one -> one != stage)));
+            each.stream().flatMap(way -> way.waitsIn().stream()).anyMatch(one -> one != stage),
+            plan.trails(step)));
   }
 }
