@@ -12,6 +12,6 @@ Two kinds of row catch up however old they are: that of a parcel's last pickup, 
 
 **Not chosen.** To keep every answer until its facts expire would remove `ChangeReach`. But where facts have no retention, the disk of `missing` would never level off. To drop each row that is older than what the log has forgotten would lose the alerts that these catch-ups are for.
 
-**Tests.** All three of `OldDeadlinesAfterExpiryTest` failed without the fixes. There are three mutants.
+**Tests.** All three of `OldDeadlinesAfterExpiryTest` failed without the fixes. There are two mutants.
 
 **Cost.** Where facts are kept for longer than answers, the rows that have caught up and those of listed deadlines take room for longer. An edit that moves a wait to other facts analyzes up to eight earlier texts.
