@@ -24,7 +24,7 @@ Keeping deletions for one more round would let an overtaken backfill go on. It w
 
 Each member sweeps its own index, from a list of changes by clock, so that costs what the changes do and not what the rows do.
 
-**RocksDB** keeps deleted keys in three places: in files that no compaction has met, in tombstones that only moved down, and in the manifest, which has the first and last key of every file. So a purge orders a forced compaction through a marker file, and the office begins a new manifest with each change of its files. ([At first it did not.](bugs/three-real-files-kept-a-purged-customer.md))
+**RocksDB** keeps deleted keys in three places: in files that no compaction has met, in tombstones that only moved down, and in the manifest, which has the first and last key of every file. So a purge orders [merges of its files](bugs/n65-a-purge-filled-the-disks.md) through a marker file, and the office begins a new manifest with each change of its files. ([At first it did not.](bugs/three-real-files-kept-a-purged-customer.md))
 
 ## At a twin
 

@@ -24,6 +24,11 @@
 - We expected `Aborted` when RocksDB merges a file itself. If it has just finished, the reply is `InvalidArgument`, which would have ended the node's life. The test with small memtables found that.
 - Dropping the timers' tasks passed the unit test, and the real node still ran out of memory after five times. A heap dump showed that each timer also reached the old listeners, through its `Life`. The test now has one.
 
+## On real processes
+
+One run each, on three cores. Beside 800 MiB of answers and with 300 MiB free, the first expiry took 1 MiB, and no node stopped. With a row that had ended, the least free room was 114 MiB, one node put a merge off twice, and none stopped.
+A node with a heap of 512 MiB served after twelve full disks, where it had ended after five. The office with too little room waited, and took changes afterwards.
+
 ## Cost
 
 A purge that lacks room now waits, so an erased row stays for longer. The office asks for as much as its store takes, where a purge took about 70% of that. It knows only its owner's room.

@@ -4,6 +4,7 @@ import dev.tallymark.node.Erasure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
@@ -23,6 +24,9 @@ final class PurgeSchedule {
   /** Deletions that come in a row share a purge, which waits until they have paused this long. */
   private static final long QUIET_MILLIS = 3_000;
 
+  /** RocksDB's own merges may make one smaller that has lacked the room. */
+  private static final long RETRY_NANOS = Duration.ofMinutes(10).toNanos();
+
   private final Path marker;
 
   /** While it exists a purge is owed. Its time is that of the last deletion that asked for one. */
@@ -32,6 +36,7 @@ final class PurgeSchedule {
   private final Supplier<OptionalLong> periodMillis;
   private final LongSupplier freeBytes;
   private long wantedBytes;
+  private long retryAtNanos;
 
   PurgeSchedule(Path directory, Supplier<OptionalLong> periodMillis, LongSupplier freeBytes) {
     this.freeBytes = freeBytes;
@@ -57,7 +62,8 @@ final class PurgeSchedule {
     orderedAt = order.toFile().lastModified();
     boolean isOrdered =
         orderedAt != 0 && Math.abs(System.currentTimeMillis() - orderedAt) >= QUIET_MILLIS;
-    return (isOrdered || isPeriodOver()) && freeBytes.getAsLong() >= wantedBytes;
+    return (isOrdered || isPeriodOver())
+        && (freeBytes.getAsLong() >= wantedBytes || System.nanoTime() - retryAtNanos >= 0);
   }
 
   synchronized Erasure due() {
@@ -85,6 +91,7 @@ final class PurgeSchedule {
   /** The purge is still owed, and goes on once so much is free. */
   synchronized void awaitRoom(long bytes) {
     wantedBytes = bytes;
+    retryAtNanos = System.nanoTime() + RETRY_NANOS;
     if (bytes > 0) {
       LoggerFactory.getLogger(PurgeSchedule.class)
           .warn(
