@@ -11,13 +11,13 @@
 **Tests.** The three tests of `UnevenLinesTest` were marked as known bugs, and now allow a lag of 3 s where they allowed 10. `UplinkTest` has jitter of four kinds, a slow node, the share, and random changes of two lines. Each rule has a mutant. That of a dead node needed a stricter test, since the shares now free a thin line by themselves.
 `UplinkTest.whatIsOutOfDateWhileItWaitsNeverLeaves` counted on a reply getting no share at all. It now puts a long message before that reply, and demands the same of it.
 
-| on real processes, where calm is 2 s | as it was found | after, in one run |
+| on real processes, where calm is 2 s | as it was found | after |
 | --- | --- | --- |
-| the normal lane's lag after 60 s of those delays, at 5,560 scans a second | over 55 s, at 1,100 | 2.0 s |
-| a critical backfill is live at the healthy twin, beside a slow first twin | 80 s | 5 s |
-| the healthy twin's normal lane, beside a slow second twin | over 54 s behind | 1.9 s |
+| the normal lane's lag after 60 s of those delays, at 5,560 scans a second | over 55 s, at 1,100 | 2.0 s, and 1.4 in all three lanes with a fifth reordered and a fifth repeated |
+| a critical backfill is live at the healthy twin, beside a slow first twin | 80 s | 5 and 3 s |
+| the healthy twin's normal lane, beside a slow second twin | over 54 s behind | 1.9 and 2.1 s |
 | beside the background report | 28 and 30 s behind | 2.1 s |
-| while that report backfills 500,000 scans | the critical lane 17 s, in an earlier form of the script | critical 3.2 s, normal 4.7 s |
+| while that report backfills 500,000 scans | the critical lane 17 s, in an earlier form of the script | critical 1.9 to 3.2 s, and normal 1.9 to 5.1, in four runs |
 
 ## What failed on the way
 All of this was in the simulator.
@@ -29,11 +29,13 @@ All of this was in the simulator.
 | Time the jitter with 8 marks at every node | Estimates were often too low, and on a thin line the marks timed each other | One node gets 24, and what they could cause themselves does not count |
 | A share beyond the windows, always | 204 ms for 200 | It now waits 250 ms for room first |
 | Judge each node by its own base, and time a slow one at once | With eight nodes on 256 kbit/s, critical messages took 490 ms at the median and up to 7 s, where they had taken 120 and 192. No test had more than two busy nodes on such a line | The marks that time a thin line wait for each other, so the bases differ. A node was found slow, was timed beside the others' queue, and then hid that. The line's queue is now judged by the nearest node's base, and a node is timed apart only after two verdicts. It takes 123 and 183 ms |
+| Shrink a node's window for any four late receipts | A node that stalled for part of each second fell 10 s behind | One pause makes all receipts on their way late. Now only a mark that left after the first of them had come can show a queue |
 | End all draining when a node is found slow | A node whose verdict changed at each receipt was never timed | The line and a slow node now drain apart |
 
 ## Cost, and what is left
 - The shares take up to 7.5% of a line of 256 kbit/s from the higher lanes, and add a piece to its queue.
-- With eight busy nodes, the rate is the same as before, to within two points of the line's, and so is the median time of a critical message. The worst is longer: 155 ms for 94 on 2 Mbit/s, and 173 for 118 on 100.
+- With eight busy nodes, the rate is about the same as before, and so is the median time of a critical message. The worst is longer: 272 ms for 192 on 256 kbit/s, 147 for 94 on 2 Mbit/s, and 171 for 118 on 100.
+  If the nodes pause for 100 ms each second, two of them got 82 to 88% of a fast line, where they got 89%.
 - While a twin asks for much, a stall of its one depot costs it 250 ms or more, which the second used to hide. An office is not affected. A twin's first long request takes one more round trip.
 - Jitter whose messages overtake each other, as the fault proxy's do, is known within 5 s in all of 120 seeds. Jitter that keeps the order, as TCP does, looks just like a queue until the line has been drained and timed. At 2 MB/s, a lane was still behind after 45 s in 2 of 80 seeds.
-  Each estimate is only the slowest of 24 marks. Asking whether the delay falls when the window does would need no draining, and was not tried.
+  Each estimate is only the slowest of 24 marks. Asking whether the delay falls when the window does would need no draining, and was not tried. `UplinkTest.andThatIsFoundOutAsQuickly` is the known bug.

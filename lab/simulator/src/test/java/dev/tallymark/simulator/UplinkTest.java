@@ -7,9 +7,11 @@ import static dev.tallymark.node.Precedence.CRITICAL_BACKFILL;
 import static dev.tallymark.node.Precedence.NORMAL;
 import static dev.tallymark.node.Precedence.REPLIES;
 import static dev.tallymark.simulator.LineFleet.THIN;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.fakes.FakeLine;
+import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.Weather;
 import dev.tallymark.fakes.World;
 import dev.tallymark.node.FullLine;
@@ -178,6 +180,17 @@ class UplinkTest {
     assertEveryLaneKeepsUp(false, 20, 20);
   }
 
+  @Test
+  @KnownBug("the lag as the jitter begins")
+  void andThatIsFoundOutAsQuickly() {
+    var site = new OpenSite(1);
+    site.offer(5, 2_000);
+    site.world.network().setWeather(new Weather(0, 200, 0, 0, 0, 0));
+    site.offer(30, 2_000);
+
+    assertThat(site.worstMillis.get("t0")).as("the lag as the jitter begins").isLessThan(2_000);
+  }
+
   private static void assertEveryLaneKeepsUp(
       boolean overtakes, int reorderPercent, int duplicatePercent) {
     for (int seed = 0; seed < 10; seed++) {
@@ -223,6 +236,24 @@ class UplinkTest {
       site.offer(40, rate);
       assertThat(site.worstMillis.get("t1")).isLessThan(1_000);
       assertThat(site.uplink.fullness()).as("the site's line is not full").isEmpty();
+    }
+  }
+
+  @Test
+  void aNodeThatKeepsStallingIsBehindByNoMoreThanItsStalls() {
+    for (int seed = 0; seed < 10; seed++) {
+      var site = new OpenSite(seed);
+      site.world.network().delay(_ -> 30);
+      site.offer(5, 500);
+      Machine<?> node = requireNonNull(site.world.machine("t0"));
+      var dice = new Random(seed);
+      for (int second = 0; second < 60; second++) {
+        site.world.after(100, node::pause);
+        site.world.after(dice.nextLong(150, 900), node::resume);
+        site.offer(1, 500);
+      }
+
+      assertThat(site.worstMillis.get("t0")).as("seed %d", seed).isLessThan(1_500);
     }
   }
 

@@ -19,9 +19,10 @@ final class Windows {
     private final LineWindow own;
     private long slowUntil = Long.MIN_VALUE;
 
-    // How many receipts in a row have shown a queue, and when the first one's mark left.
+    // How many receipts in a row have shown a queue, and when the first one left and came.
     private long queuedSamples;
     private long queuedSince;
+    private long firstLateAt;
     private long receiptAt;
 
     private long slowSince;
@@ -195,7 +196,10 @@ final class Windows {
     // While nothing was on its way, another node's quick receipt showed nothing.
     node.queuedSamples = sample.sentAt() > node.receiptAt ? 0 : node.queuedSamples;
     node.receiptAt = now;
-    node.queuedSince = node.queuedSamples == 0 ? sample.sentAt() : node.queuedSince;
+    if (node.queuedSamples == 0) {
+      node.queuedSince = sample.sentAt();
+      node.firstLateAt = now;
+    }
     node.queuedSamples = 5 * queue > 4 * limits.queueMillis() ? node.queuedSamples + 1 : 0;
     long meanwhile = mostLineQueue(node, node.queuedSince, sample.sentAt(), now);
     long lately =
@@ -218,8 +222,11 @@ final class Windows {
         shared = Math.min(shared, other.path.queueMillisSince(Long.MIN_VALUE, sample.sentAt()));
       }
     }
-    node.own.receipted(
-        sample, sample.ahead().onPath(), node.isSlow(now) ? queue : queue - shared, now);
+    // A pause holds all that is on its way. Only a queue also holds what is sent after that has come.
+    if (node.queuedSamples == 0 || sample.sentAt() >= node.firstLateAt || (queue == shared && !node.isSlow(now))) {
+      node.own.receipted(
+          sample, sample.ahead().onPath(), node.isSlow(now) ? queue : queue - shared, now);
+    }
     if (!node.isSlow(now)) {
       line.receipted(sample, sample.ahead().onLine(), shared, now);
     }
