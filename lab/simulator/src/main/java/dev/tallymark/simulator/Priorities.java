@@ -1,14 +1,15 @@
 package dev.tallymark.simulator;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.tally.RestartOutcome;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Draws the programs' lanes, and moves some programs from lane to lane while they run. */
 final class Priorities {
@@ -16,12 +17,20 @@ final class Priorities {
   private final Operator operator;
   private final Shape shape;
   private final Consumer<String> tell;
+  private final BiFunction<Deployment, Fleet, @Nullable Deployment> stillRunning;
   private final boolean allNormal;
   private final boolean asCallers;
   private long changes;
   private long outsideNormal;
 
-  Priorities(long seed, Operator operator, Shape shape, Consumer<String> tell) {
+  /** {@code stillRunning} gives null only for a program that the operator had to remove. */
+  Priorities(
+      long seed,
+      Operator operator,
+      Shape shape,
+      Consumer<String> tell,
+      BiFunction<Deployment, Fleet, @Nullable Deployment> stillRunning) {
+    this.stillRunning = stillRunning;
     dice = new Dice(new SplittableRandom(Long.reverse(seed) + 13));
     this.operator = operator;
     this.shape = shape;
@@ -68,7 +77,9 @@ final class Priorities {
         program,
         later -> new Change.SetPriority(program.id(), priority, later),
         fleet -> {
-          Deployment now = requireNonNull(fleet.programs().get(program.name()));
+          if (!(stillRunning.apply(program, fleet) instanceof Deployment now)) {
+            return;
+          }
           tell.accept("%s is %s, with id %d".formatted(now.name(), now.priority(), now.id()));
           changes += now.priority() == program.priority() ? 0 : 1;
           perhapsChange(now);

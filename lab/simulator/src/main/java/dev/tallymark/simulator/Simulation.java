@@ -104,7 +104,7 @@ public final class Simulation {
     reshardings = new Reshardings(seed, cluster, shape, operator, this::tell);
     drills = new Drills(seed, cluster, shape, this::tell);
     lines = new Lines(seed, cluster, this::tell);
-    priorities = new Priorities(seed, operator, shape, this::tell);
+    priorities = new Priorities(seed, operator, shape, this::tell, this::stillRunning);
     versions = new NewVersions(seed, cluster, workload, operator, shape, judges, this::tell);
   }
 
@@ -427,7 +427,7 @@ public final class Simulation {
         });
   }
 
-  /** A program whose quotas are changed is removed only if a write-off strands it. */
+  /** A program whose quotas or lane are changed is removed only if it is stranded. */
   private @Nullable Deployment stillRunning(Deployment program, Fleet fleet) {
     Deployment now = fleet.programs().get(program.name());
     Violation.check(

@@ -222,8 +222,11 @@ final class Windows {
         shared = Math.min(shared, other.path.queueMillisSince(Long.MIN_VALUE, sample.sentAt()));
       }
     }
-    // A pause holds all that is on its way. Only a queue also holds what is sent after that has come.
-    if (node.queuedSamples == 0 || sample.sentAt() >= node.firstLateAt || (queue == shared && !node.isSlow(now))) {
+    // A pause holds all that is on its way. Only a queue also holds what is sent after that has
+    // come.
+    if (node.queuedSamples == 0
+        || sample.sentAt() >= node.firstLateAt
+        || (queue == shared && !node.isSlow(now))) {
       node.own.receipted(
           sample, sample.ahead().onPath(), node.isSlow(now) ? queue : queue - shared, now);
     }
