@@ -12,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.zip.CRC32C;
 
@@ -29,17 +31,21 @@ final class FileAppender implements FileStore.Writer {
   private final long id;
   private final Path path;
   private final WriteBehind channel;
+  private final Executor threads;
+  private final List<EarlySyncs.Sync> syncs = new ArrayList<>();
   private final CRC32C sum = new CRC32C();
   private byte[] buffer = new byte[BUFFER_BYTES];
   private int buffered;
   private long size;
   private long reserved;
+  private long unsyncedBytes;
   private boolean finished;
 
   FileAppender(Volume volume, FileFolder folder, long id, Executor threads) {
     this.volume = volume;
     this.folder = folder;
     this.id = id;
+    this.threads = threads;
     path = folder.unsyncedPath(volume);
     long room = Math.min(Runtime.getRuntime().maxMemory(), volume.room());
     int buffers = Math.clamp(room / WAITING_PART / BUFFER_BYTES, 1, MOST_WAITING_BUFFERS);
@@ -88,13 +94,16 @@ final class FileAppender implements FileStore.Writer {
   public StoredFile finish() {
     try {
       channel.writeLast(takeBuffered());
+      if (unsyncedBytes >= EarlySyncs.LEAST_BYTES) {
+        syncEarly();
+      }
     } catch (IOException e) {
       throw RocksStore.failure(e);
     }
     finished = true;
     close();
     var file = new StoredFile(id, size, (int) sum.getValue());
-    folder.finished(file, path);
+    folder.finished(file, path, syncs);
     return file;
   }
 
@@ -114,13 +123,32 @@ final class FileAppender implements FileStore.Writer {
   private void flush() {
     try {
       channel.write(takeBuffered());
+      if (unsyncedBytes >= EarlySyncs.STRETCH_BYTES) {
+        volume.earlySyncs().keepUp();
+        syncEarly();
+      }
     } catch (IOException e) {
       throw RocksStore.failure(e);
     }
     buffer = channel.spareArray(BUFFER_BYTES);
   }
 
+  /** With a channel of its own, since the file may be finished, renamed or deleted meanwhile. */
+  private void syncEarly() throws IOException {
+    unsyncedBytes = 0;
+    FileChannel own = FileChannel.open(path);
+    EarlySyncs.Work work =
+        () -> {
+          try (own) {
+            channel.writeWaiting();
+            own.force(false);
+          }
+        };
+    syncs.add(volume.earlySyncs().begin(work, threads));
+  }
+
   private ByteBuffer takeBuffered() {
+    unsyncedBytes += buffered;
     sum.update(buffer, 0, buffered);
     volume.wrote(buffered);
     reserve(Math.max(0, reserved - buffered));

@@ -40,16 +40,16 @@ final class FileFolder {
 
   synchronized void found(StoredFile file, Path path) {
     remove(file); // A power cut may have brought back one that was fetched again.
-    files.put(file, new MappedFile(file, path, path));
+    files.put(file, new MappedFile(file, path, path, List.of()));
   }
 
-  synchronized void finished(StoredFile file, Path unsynced) {
+  synchronized void finished(StoredFile file, Path unsynced, List<EarlySyncs.Sync> syncs) {
     remove(file);
     holds.revive(file);
     files.put(
         file,
         new MappedFile(
-            file, unsynced, unsynced.resolveSibling(new FileName(prefix, file).toString())));
+            file, unsynced, unsynced.resolveSibling(new FileName(prefix, file).toString()), syncs));
   }
 
   synchronized MappedFile get(StoredFile file) throws NoSuchFileException {

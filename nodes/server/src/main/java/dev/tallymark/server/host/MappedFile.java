@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +23,16 @@ final class MappedFile {
   private final Path syncedPath;
   private Path path;
 
+  /** Empty once they have all succeeded. */
+  private volatile List<EarlySyncs.Sync> earlySyncs;
+
   /** Closing a shared arena waits for reads under way and fails later ones, so none can crash. */
   private @Nullable Arena arena;
 
   private @Nullable MemorySegment mapped;
 
-  MappedFile(StoredFile name, Path path, Path syncedPath) {
+  MappedFile(StoredFile name, Path path, Path syncedPath, List<EarlySyncs.Sync> earlySyncs) {
+    this.earlySyncs = earlySyncs;
     this.name = name;
     this.path = path;
     this.syncedPath = syncedPath;
@@ -69,6 +74,10 @@ final class MappedFile {
 
   /** Its name is durable only once the directory has been synced too. */
   void sync() throws IOException {
+    for (EarlySyncs.Sync early : earlySyncs) {
+      early.await();
+    }
+    earlySyncs = List.of();
     try (FileChannel channel = open()) {
       channel.force(false);
     }

@@ -13,6 +13,7 @@ final class Volume {
   private final LongSupplier freeBytes;
   private final AtomicLong room = new AtomicLong();
   private final AtomicLong reserved = new AtomicLong();
+  private final EarlySyncs earlySyncs = new EarlySyncs();
   private volatile long lookAt = System.nanoTime();
 
   Volume(Path directory) {
@@ -26,6 +27,10 @@ final class Volume {
 
   Path directory() {
     return directory;
+  }
+
+  EarlySyncs earlySyncs() {
+    return earlySyncs;
   }
 
   long room() {

@@ -56,6 +56,11 @@ final class WriteBehind implements AutoCloseable {
     requireNoFailure();
   }
 
+  /** Writes the buffers that it has now. Any thread may help so. */
+  void writeWaiting() {
+    for (int left = unwritten.size(); left > 0 && writeNext(); left--) {}
+  }
+
   /**
    * An array of this length, with any contents. It is that of a written buffer, if there is one.
    */
