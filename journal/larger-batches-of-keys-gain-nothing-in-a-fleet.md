@@ -17,6 +17,8 @@ In the rehearsal on separate machines, each of three tally nodes took in 288 mil
 
 The machines spent a quarter of their busy time in the kernel, and two cores of eight were idle. We infer that the 5 µs came from hosts that took 15 to 24% of the time, from four times the programs, and from a larger index. Nothing tells those apart.
 
+In 15 s of a later run at the full size, one node's samples were 33% programs, 16% the join, 9% packing rows, 8% telling watches of new keys (`KeyWatches.search`), 7% merges and 7% decoding and hashing. Nothing was tried for the watches.
+
 The store alone, with the benchmark's rows and all their columns, took 650 to 700 ns a fact for 32 million, on four busy cores. It allocates about 400 bytes for each. No method had over 5% of that.
 
 | step | % of the store | a floor, ns, estimated |
