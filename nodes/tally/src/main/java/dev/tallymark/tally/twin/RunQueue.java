@@ -413,7 +413,7 @@ final class RunQueue {
   }
 
   /**
-   * A program has one core at most, so with equal turns the longest backfills would end alone. They
+   * A stage has one core at most, so with equal turns the longest backfills would end alone. They
    * go before their authors' others, on up to half the workers.
    */
   private boolean isAmongTheLongest(Entry entry) {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A twin's workers, as its arrangements see them. Most of a large append only reads what is there,
- * so the programs work on further threads meanwhile. Each has one core at most, and could not make
+ * so the programs work on further threads meanwhile. Each has few cores at most, and could not make
  * up later for the minutes that a backfill's rows take.
  */
 final class SpareCores implements Workers {
