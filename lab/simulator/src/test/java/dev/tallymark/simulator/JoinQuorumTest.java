@@ -282,19 +282,29 @@ class JoinQuorumTest {
     fleet.scan("lost", "d000", HOUR, "arrive");
     fleet.settle();
     List<String> twins = fleet.catalog.fleet().shards().getFirst();
-    Runnable hearDepot =
-        fleet.world.network().cut(List.of(twins.getFirst()), ScriptedFleet.site("d000"));
-    Runnable hearTwin = fleet.world.network().cut(List.of(twins.getLast()), List.of("t0", "t2"));
+    // Short delays keep each flow as it is, so that the copy with the narrow need comes second.
+    fleet
+        .world
+        .network()
+        .delay(
+            message ->
+                message.to().equals(twins.getFirst()) && message.from().startsWith("d000")
+                    ? 400
+                    : 0);
+    fleet
+        .world
+        .network()
+        .delay(
+            message ->
+                message.from().equals(twins.getLast()) && message.to().equals("t2") ? 900 : 0);
     for (String depot : List.of("d000", "d001", "d002")) {
       fleet.closeOneStream("scan", 30 * HOUR, depot);
-      fleet.settle();
+      fleet.world.run(50);
     }
-
-    hearDepot.run();
-    fleet.world.run(10_000);
+    fleet.world.run(500);
     assertThat(ann.rowsAt("t2", program)).isEmpty();
-    hearTwin.run();
     fleet.world.run(10_000);
+    assertThat(ann.rowsAt("t2", program)).containsExactly(HOUR + " v2");
     fleet.close(40 * HOUR, "d000", "d001", "d002");
     fleet.settle();
 

@@ -370,7 +370,8 @@ public record Succession(List<Version> versions, String output) {
         (way, earlier) -> {
           double later = (double) way.finalTime().earliest() - earlier.finalTime().latest();
           boolean hasFacts = !way.possibleFacts().isEmpty();
-          return (hasFacts && !Collections.disjoint(way.possibleFacts(), earlier.possibleFacts()))
+          return (!earlier.facts().isEmpty() && way.possibleFacts().containsAll(earlier.facts()))
+              || (isByDay && !Collections.disjoint(way.facts(), earlier.facts()))
               || (isByDay
                   && (Math.abs(later) < HALF_A_DAY || !totals.containsAll(differences(row, first))))
               || (!hasFacts && 0 < later && later < waitsOf(place).longestWaitAfterATick());

@@ -122,7 +122,8 @@ class ReferencePurgeIT {
 
   private void restoreTheOffice() throws Exception {
     Path backup = temp.resolve("backup");
-    Shell.succeed(Shell.tallymark("backup", "--dir", cluster.dir(), "office-b", "--to", backup));
+    Shell.succeed(
+        Shell.tallymark("backup", "--dir", cluster.dir(), ownerOfTheOffice(), "--to", backup));
     String salvaged =
         Shell.tallymark(
                 "salvage", "--dir", cluster.dir(), "account", "--from", backup, "--as", "office")
@@ -143,6 +144,22 @@ class ReferencePurgeIT {
     assertThat(salvaged).contains("Ann", "Bob");
     assertThat(run("reference", "account", write("salvaged.jsonl", salvaged)).exits(0))
         .contains("0 added, 0 changed, 0 deleted, 2 unchanged");
+  }
+
+  private String ownerOfTheOffice() throws Exception {
+    return cluster
+        .node("t0")
+        .as(cluster.adminToken())
+        .insist("GET", "/v1/depots", "")
+        .is(200)
+        .json()
+        .get("depots")
+        .valueStream()
+        .filter(site -> site.get("depot").asString().equals("office"))
+        .findAny()
+        .orElseThrow()
+        .get("owner")
+        .asString();
   }
 
   private List<Path> filesWithSecrets(String node) throws IOException {
