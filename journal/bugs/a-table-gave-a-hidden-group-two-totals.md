@@ -11,6 +11,6 @@
 
 **Tests.** `TablesThatMoveTotalsTest`, `LocalDaysTest`, and a family of chains in `ChangesOfReportsTest` whose judge demands one total for each group. Five mutants undo the parts.
 
-**The checker.** `Succession.mayBeASecondTotal` is a new excuse for a row that does not come. It takes an earlier row that did come, from the same rules, with the same values but for its totals, and from the same fact or day.
+**The checker.** `Succession.mayBeASecondTotal` is a new excuse for a row that does not come. It takes an earlier row that did come, from the same rules, with the same values but for its totals, and from the same facts or day.
 
 **Cost.** See the decision. A table that lengthens windows is put off for all its readers, by up to one new window.

@@ -28,9 +28,21 @@ The fixes of W58, W66 and W67 left these. Their author listed them, the last two
 | A change beneath the room's waits catches up on about 16 days | none |
 | `why` calls a withheld total derived, if its label has no year | none |
 
+New seeds and chains showed these. None gives a false row or loses one.
+
+| what happens | how to see it |
+| --- | --- |
+| A row that follows from tables alone bears another version at one node than at the others. Probably the time of day lets a later version's copy in before the earlier one's has come | seed 7000540 |
+| A row catches up that no version was waiting on. One has a threshold that always holds, and the other a nested count | seed 55084, and 1039 with `-Dtallymark.replacing=100` |
+| A row on a tick catches up from just before the old look-back, which the planner takes from the ranges of a table's columns | `ChangesAgainstEachAloneTest#listsTimetablesAndWindows`, seed 8100081 |
+| Just after a write-off, an edit gets 422 until the progress has passed the lost facts, and the reply calls them expired | seed 10000539, and perhaps 10770060 |
+| An answer on a tick waits for more than its need. It is not traced | seed 1064 with `-Dtallymark.replacing=100` |
+| A table soon after a program's start gives a row from before the start, if another rule of that output still waits on the same fact | `FinishedRowsTest.aRuleThatDoesNotWait…` |
+
 ## For whoever fixes them
 
-- **The retired depot has no cure of a few lines.** To hold its row until the fleet reaches the stamp makes an answer wait for more than it needs. Another stamp changes what a progress covers. And a change that passes the row must keep the new version from giving it again.
+- **The retired depot has no cure of a few lines.** To hold its row until the fleet reaches the stamp makes an answer wait for more than it needs. Another stamp changes what a progress covers. And a change that passes the row must keep the new version from giving it again. It would also need each log to store which of its stamps rest on a retired depot alone, and all nodes to have the row first. Even then the new version reads that depot's facts, and a retired depot is usually off.
+- **A wait with no value, in a run of an earlier build,** keeps its delays if it can have no new version. To drop them would need the rows that were sifted, which no checkpoint has, and to suspend all such runs stopped right alerts. Nothing further was built.
 - **The paused tally node** must stay apart from `aTallyNodeThatHasStoodStillDoesNotSpeakForADeadOne`, in which the pause did lose messages. A late timer cannot tell the two apart.
 - **The simulator does find N54,** although its work takes no time. Jitter needs a real load on the line: at 1,100 scans a second the lane kept up with one shard, and stopped with two.
 - **N53 needs costly rows** in the simulator, where mail waits for the same turns as work does. With 1,200 steps a row and 8 MiB the returning node kept up, and with 4,000 and 4 MiB it did not.

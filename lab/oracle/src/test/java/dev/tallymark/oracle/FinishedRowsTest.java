@@ -56,6 +56,21 @@ class FinishedRowsTest {
   }
 
   @Test
+  @KnownBug("IDLE_CHANGE_ALTERS_NOTHING")
+  void aRuleThatDoesNotWaitGivesNoRowFromBeforeTheStart() {
+    String rules =
+        """
+        .decl o(parcel: symbol, at: time, level: symbol) .output o
+        o(p, t, "seen") :- scan{parcel: p, at: t}, !excused(p).
+        o(p, t, "quiet") :- scan{parcel: p, at: t}, !excused(p), !{ scan{parcel: p, at: u}, t < u, u <= t + 24 }.
+        """;
+    scan("A", 2, "new");
+
+    assertThat(rows(10, version(rules, "X"), 11, version(rules, "Y")))
+        .containsExactly(List.of("A", 2L, "quiet"));
+  }
+
+  @Test
   void anEditAboveAWaitAsksOnlyAboutEachParcelsOwn() {
     String rules =
         """

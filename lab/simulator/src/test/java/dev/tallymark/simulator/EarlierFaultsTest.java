@@ -2,11 +2,19 @@ package dev.tallymark.simulator;
 
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.core.Schema;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.Priority;
+import dev.tallymark.tally.RestartOutcome;
+import dev.tallymark.tally.RestartRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -92,6 +100,42 @@ class EarlierFaultsTest {
 
     assertThat(CompiledProgram.compile(program, fleet.genesis(), program.startAfter(HOUR)))
         .isEmpty();
+  }
+
+  @Test
+  void aStateThatHasYetToListItsTuplesKeepsItsPlanAndItsStart() {
+    String held =
+        """
+        .state o(parcel: symbol) .output o .late scan 6h
+        +o(p) @ t :- scan{parcel: p, at: t}.
+        """;
+    Schema schema = fleet.genesis().schema();
+    CompiledProgram own =
+        CompiledProgram.compile(schema, 1, new Source("p", held), StartPoint.at(10 * HOUR))
+            .orElseThrow();
+    Deployment earlier = ann.deploy("earlier", held, own.asOfAnEarlierBuild(schema));
+    Deployment present = ann.deploy("present", held, own);
+
+    assertThat(CompiledProgram.compile(earlier, fleet.genesis(), earlier.startAfter(15 * HOUR)))
+        .isEmpty();
+    assertThat(CompiledProgram.compile(earlier, fleet.genesis(), earlier.startAfter(17 * HOUR)))
+        .isPresent();
+    assertThat(CompiledProgram.compile(present, fleet.genesis(), present.startAfter(15 * HOUR)))
+        .isPresent();
+
+    fleet.close(15 * HOUR, "d000", "d001");
+    var outcome = new ArrayList<RestartOutcome>();
+    RestartRequest.Planner fromProgress = (_, _, _) -> fail("it is planned again");
+    fleet.world.run(10_000);
+    fleet
+        .tally("t0")
+        .call(
+            tally ->
+                new RestartRequest(
+                        tally, fleet.catalogOf("t0"), fromProgress, earlier, outcome::add)
+                    .setPriority(Priority.BACKGROUND, true));
+    fleet.world.run(30_000);
+    assertThat(outcome).singleElement().isInstanceOf(RestartOutcome.Done.class);
   }
 
   @Test

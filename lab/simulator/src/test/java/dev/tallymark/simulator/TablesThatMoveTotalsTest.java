@@ -27,6 +27,7 @@ class TablesThatMoveTotalsTest {
                   """
                   .stream scan(parcel: symbol blinded, depot: symbol owner, at: time clock, status: symbol)
                   .static zone(depot: symbol, name: symbol)
+                  .static order(parcel: symbol, due: time)
                   .static span(depot: symbol, length: number)
                   """))
           .orElseThrow();
@@ -65,6 +66,27 @@ class TablesThatMoveTotalsTest {
     assertThat(fleet.rows(program))
         .containsExactlyInAnyOrder(
             List.of("counted", 1L), List.of("passed over", 1L), List.of("open", 2L));
+  }
+
+  @Test
+  void soDoesAPickupWhoseListedDeadlineIsPutOffButNotTheNextPickup() {
+    ann.putTable("order", List.of(List.of("P", 5 * HOUR)));
+    Deployment program =
+        ann.deploy(
+            "p",
+            """
+            .decl o(parcel: symbol, scans: number) .output o
+            o(p, n) :- scan{parcel: p, at: t, status: "new"}, order(p, x), t < x,
+                n = count : { scan{parcel: p, at: u}, t < u, u <= x }.
+            """);
+    scans("P", 1, 2);
+    scans("P", 8, 9, 11, 12);
+    close(10);
+
+    ann.putTable("order", List.of(List.of("P", 20 * HOUR)));
+    close(40);
+
+    assertThat(fleet.rows(program)).containsExactly(List.of("P", 1L), List.of("P", 3L));
   }
 
   @Test

@@ -301,7 +301,18 @@ public record RestartRequest(
               || tally.countsOtherwise(run)) {
             check.accept(Optional.empty());
           } else {
-            planner.plan(run, progress, check);
+            tally
+                .replacements()
+                .findWhetherItOwesTuples(
+                    run,
+                    progress,
+                    owes -> {
+                      if (owes) {
+                        check.accept(Optional.empty());
+                      } else {
+                        planner.plan(run, progress, check);
+                      }
+                    });
           }
         });
   }

@@ -34,12 +34,15 @@ final class FixedTerms {
    *
    * @param coined the names that are no arithmetic, by what they are made of
    * @param withinAYear whether only bindings within one year of each other count
+   * @param isOfGroups whether the columns are a whole {@link TotalGroup}. A time among them then
+   *     says which window a table's deadline is for.
    */
   record Context(
       Derivations version,
       FixedTables tables,
       Map<List<Object>, Integer> coined,
-      boolean withinAYear) {}
+      boolean withinAYear,
+      boolean isOfGroups) {}
 
   private final Context context;
   private final Way way;
@@ -236,7 +239,7 @@ final class FixedTerms {
         // dates may be another one in the next table.
         boolean isDated =
             hasATime(
-                columns.get(column).type() == Type.TIME
+                columns.get(column).type() == Type.TIME && !context.isOfGroups
                     ? given.stream().map(arguments::get).toList()
                     : names.keySet());
         if (known.get(column).isEmpty()

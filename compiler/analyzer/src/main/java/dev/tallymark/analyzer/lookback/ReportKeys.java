@@ -69,7 +69,7 @@ public final class ReportKeys {
   ReportKeys(Derivations version, TableReader tables, long at) {
     this(
         new FixedTerms.Context(
-            version, new FixedTables(version, tables, at), new HashMap<>(), false));
+            version, new FixedTables(version, tables, at), new HashMap<>(), false, false));
   }
 
   private ReportKeys(FixedTerms.Context context) {
@@ -81,7 +81,8 @@ public final class ReportKeys {
             ? Optional.empty()
             : Optional.of(
                 new ReportKeys(
-                    new FixedTerms.Context(version, context.tables(), new HashMap<>(), true)));
+                    new FixedTerms.Context(
+                        version, context.tables(), new HashMap<>(), true, false)));
   }
 
   /** For each output that is a report, its key. */
@@ -111,7 +112,9 @@ public final class ReportKeys {
 
   /** For ways that {@link TotalGroup} has extended: the columns that are no part of their key. */
   Optional<List<Integer>> totalsOfGroups(List<Way> ways) {
-    return columnsOfKey(ways)
+    var ofGroups = new FixedTerms.Context(version, context.tables(), new HashMap<>(), false, true);
+    return new ReportKeys(ofGroups)
+        .columnsOfKey(ways)
         .map(key -> List.copyOf(without(columnsOf(ways.getFirst()), Set.copyOf(key))));
   }
 

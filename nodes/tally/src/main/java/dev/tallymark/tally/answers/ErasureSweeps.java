@@ -5,7 +5,6 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Revisions;
-import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.AnswerLog.Entry;
 import dev.tallymark.tally.replace.ChangeReach;
 import dev.tallymark.tally.replace.Workers;
@@ -96,11 +95,8 @@ final class ErasureSweeps {
 
   private boolean isSpared(Entry answer, AnswerLog log, ChangeReach reach) {
     long stamp = answer.tuple().stamp();
-    // No version's rules tell that it has come, since it was final before that version began.
-    boolean mayCatchUpAgain = answer.catchUp() && log.progress() != Time.FOR_EVER;
     boolean isSpared =
-        stamp > goneThrough(log)
-            && (mayCatchUpAgain || reach.covers(answer.version(), stamp, log.progress()));
+        stamp > goneThrough(log) && reach.covers(answer.version(), stamp, log.progress());
     if (isSpared) {
       sparedAt.putIfAbsent(log.program(), goneThrough(log));
     }

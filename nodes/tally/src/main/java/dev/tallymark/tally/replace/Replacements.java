@@ -6,6 +6,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.EarlierFaults;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.OldTables;
@@ -225,6 +226,18 @@ public final class Replacements {
                                   Optional.of(
                                       UnknownPast.of(fleet, site, time, unbounded.getFirst())))));
             });
+  }
+
+  /** See {@link EarlierFaults#owesItsFirstTuples}. Calls back once. */
+  public void findWhetherItOwesTuples(Deployment run, long progress, Consumer<Boolean> done) {
+    if (!EarlierFaults.listsItsTuplesLate(run)) {
+      done.accept(false);
+      return;
+    }
+    lookBackWorkers.map(
+        List.of(context.genesis().atRevision(run.schemaRevision()).schema()),
+        schema -> EarlierFaults.owesItsFirstTuples(run, schema, progress),
+        found -> done.accept(found.getFirst()));
   }
 
   /** How far the program has come at this node, or its start. */

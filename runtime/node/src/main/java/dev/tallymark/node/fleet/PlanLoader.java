@@ -135,6 +135,8 @@ final class PlanLoader {
   /** The start that its author gave is no progress, so any plan may begin there. */
   private boolean canPlanFrom(StartPoint startPoint) {
     return EarlierFaults.in(program, genesis.schema()).isEmpty()
+        && (startPoint.equals(program.startPoint())
+            || !EarlierFaults.owesItsFirstTuples(program, genesis.schema(), startPoint.start()))
         && startPoint.scope().catchUp().isEmpty()
         && !startPoint.scope().isDivided()
         && (!program.mayWaitLonger() || startPoint.start() <= program.requestedStart().start());
