@@ -2,11 +2,13 @@ package dev.tallymark.tally.twin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.TwinName;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Roster;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.exchange.Finished;
 import dev.tallymark.tally.exchange.PerProgram;
 import dev.tallymark.tally.exchange.StageCuts;
@@ -41,10 +43,19 @@ final class Neighbours {
   /** {@code unnamed} are the programs that run here, and of which it says nothing. */
   private record Heard(Finished statement, ProgramSet unnamed) {}
 
+  /** A twin that is further behind than this works through history. */
+  private static final long LIVE_MILLIS = 60_000;
+
+  /**
+   * So often such a twin's cuts stand for its shard all the same, since they may be needed (I5).
+   */
+  private static final long TRAILING_MILLIS = 10_000;
+
   private final Roster founders;
   private final List<PerProgram<StageCuts>> byShard = new ArrayList<>();
   private final Map<TwinName, Heard> heard = new LinkedHashMap<>();
   private final Map<TwinName, StatedCuts> readers = new LinkedHashMap<>();
+  private final Map<TwinName, Long> mayTrailAt = new LinkedHashMap<>();
   private ProgramSet programs = ProgramSet.NONE;
   private int lastFeeder;
 
@@ -64,11 +75,11 @@ final class Neighbours {
     heard.replaceAll((_, last) -> note(last.statement));
     if (!added.isEmpty()) {
       // Its tuples were refused until now, but a program need not have had any.
-      heard.forEach((twin, last) -> learn(twin.shard(), last));
+      heard.forEach((twin, last) -> learn(twin.shard(), last, false));
     }
   }
 
-  News sealed(TwinName twin, In in) {
+  News sealed(TwinName twin, In in, long nowMillis) {
     Heard last = heard.get(twin);
     StatedCuts reader = readers.computeIfAbsent(twin, _ -> new StatedCuts(founders));
     Finished statement =
@@ -79,7 +90,11 @@ final class Neighbours {
             : note(statement);
     heard.put(twin, now);
     PerProgram<StageCuts> before = byShard.get(twin.shard());
-    learn(twin.shard(), now);
+    boolean mayTrail = nowMillis >= mayTrailAt.getOrDefault(twin, Long.MIN_VALUE);
+    if (mayTrail) {
+      mayTrailAt.put(twin, nowMillis + TRAILING_MILLIS);
+    }
+    learn(twin.shard(), now, mayTrail);
     PerProgram<StageCuts> after = byShard.get(twin.shard());
     Present present = Present.of(after.values());
     if (!present.equals(Present.of(before.values()))) {
@@ -127,9 +142,10 @@ final class Neighbours {
     return new Heard(statement, programs.without(statement.programs()));
   }
 
-  private void learn(int shard, Heard last) {
+  private void learn(int shard, Heard last, boolean mayTrail) {
     PerProgram<StageCuts> stated = last.statement.cuts().with(last.unnamed, _ -> StageCuts.NONE);
-    PerProgram<StageCuts> next = byShard.get(shard).combine(stated, this::newer);
+    PerProgram<StageCuts> next =
+        byShard.get(shard).combine(stated, (known, since) -> newer(known, since, mayTrail));
     LongFunction<Optional<StageCuts>> unusual =
         next.map(own -> Optional.of(own).filter(_ -> !own.agreesThrough(lastFeeder, next.usual())))
             .cursor();
@@ -141,8 +157,14 @@ final class Neighbours {
             id -> unusual.apply(id).orElse(null)));
   }
 
-  private StageCuts newer(StageCuts known, StageCuts stated) {
-    StageCuts newest = StageCuts.of(lastFeeder, stage -> newer(known.at(stage), stated.at(stage)));
+  private StageCuts newer(StageCuts known, StageCuts stated, boolean mayTrail) {
+    StageCuts newest =
+        StageCuts.of(
+            lastFeeder,
+            stage ->
+                !mayTrail && trails(stated.at(stage), known.at(stage))
+                    ? known.at(stage)
+                    : newer(known.at(stage), stated.at(stage)));
     // Otherwise programs that have once been apart would never share their cuts again.
     for (StageCuts same : List.of(stated, known)) {
       if (same.last() == lastFeeder && newest.agreesThrough(lastFeeder, same)) {
@@ -158,6 +180,25 @@ final class Neighbours {
       return known;
     }
     return stated;
+  }
+
+  /**
+   * Whether it is far behind, where the two differ. A slow twin is nearly always ahead somewhere,
+   * as with a reference, and its cuts would keep taking every later stage back to its own pace.
+   */
+  private static boolean trails(@Nullable Cut stated, @Nullable Cut known) {
+    if (stated == null || known == null) {
+      return false;
+    }
+    long ofStated = Time.FOR_EVER;
+    long ofKnown = Time.FOR_EVER;
+    for (int stream = 0; stream < Math.min(stated.streams(), known.streams()); stream++) {
+      if (stated.through(stream) != known.through(stream)) {
+        ofStated = Math.min(ofStated, stated.furthest(stream));
+        ofKnown = Math.min(ofKnown, known.through(stream));
+      }
+    }
+    return Saturating.add(ofStated, LIVE_MILLIS) < ofKnown;
   }
 
   /** Null if some shard has finished no cut of that stage. */
