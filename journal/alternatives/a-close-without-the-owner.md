@@ -66,6 +66,26 @@ spin -DARBITER -a journal/alternatives/the-spare-grants-the-pair.pml && gcc -O2 
 The last is no flaw of the rule. To the survivor, "my partner died as the spare restarted" looks just like "they closed without me, and then my partner died and the spare lost that". Today the catalog tells the two apart, since nothing happens before it knows.
 So a power cut of two machines, of which one stays dead, would stop the site for an operator. The twins could be asked in the catalog's place, but a dead twin may be the only one that saw the close.
 
+## A trial on real processes
+[The patch](the-spare-grants-the-pair.patch) has only the path of such a failover: the survivor leads as soon as the spare has its log, its patience is 32 ms, and it asks for flows at its first doubt. **It can lose acknowledged facts,** since it lacks the rule of the named process.
+It ran beside the unpatched build three times, on three cores of a busy machine, with 40 ms each way. Each pause lasted 2 s, from 50 ms before a close.
+
+```sh
+lab/bench/waits_under_faults.py pause-owner@950,pause-replica@950,pause-owner@950,slowpause-owner@950 --seed 21 --depots 2 \
+  --hub-share 0.5 --rate 40 --office --line-delay 40-40 --programs missing --analysts 10 --history 0 --warmup 8 --seconds 48
+```
+
+| wait in ms, seeds 21 to 23 | through the catalog | within the site |
+| --- | --- | --- |
+| calm, median | 118, 91, 89 | 70, 89, 84 |
+| the replica pauses | 577, 390, 330 | 192, **397**, 234 |
+| the owner pauses, the second time | 389, 399, 390 | 219, 245, 229 |
+| it pauses beside a slow spare | 1,243, 1,109, 1,073 | **no end**, 1,024, 806 |
+
+That is 160 ms less for a lost owner, where the model has about 190. Beside a slow spare the trial gains less than the model's design, since it still reconciles the new pair.
+Its first run gave no figure after the third pause, and met our limit of 130 s. We did not find out why; a false alarm leaves its owner without flows. The other five runs' answers were right, though there were only 1 to 38.
+The first pause of each run is left out. It delayed no close in five runs, probably since it came too late, and one by 1,103 ms in the first unpatched run.
+
 ## The decision
 It stays out. It would weaken "a spare takes its place", for a quarter to a third of the p99 on hosts where the target is missed either way. The model leaves out restarts of members, several epochs and the ledger, which could only add rules.
 
