@@ -82,7 +82,7 @@ lab/bench/waits_under_faults.py pause-owner@950,pause-replica@950,pause-owner@95
 | the owner pauses, the second time | 389, 399, 390 | 219, 245, 229 |
 | it pauses beside a slow spare | 1,243, 1,109, 1,073 | **no end**, 1,024, 806 |
 
-That is 160 ms less for a lost owner, where the model has about 190. Beside a slow spare the trial gains less than the model's design, since it still reconciles the new pair.
+That is 160 ms less for a lost owner, where the model has 175. Beside a slow spare the trial gains less than the model's design, since it still reconciles the new pair.
 Its first run gave no figure after the third pause, and met our limit of 130 s. We did not find out why; a false alarm leaves its owner without flows. The other five runs' answers were right, though there were only 1 to 38.
 The first pause of each run is left out. It delayed no close in five runs, probably since it came too late, and one by 1,103 ms in the first unpatched run.
 
