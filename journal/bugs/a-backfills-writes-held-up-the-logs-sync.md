@@ -13,4 +13,16 @@ Linux reports a failed write to no descriptor that is opened after another has h
 **Test.** `EarlySyncsTest`. No test has a real slow disk.
 
 **Cost.** On a slow disk a backfill goes at the disk's rate from the start, and not only once the system's limit is reached. A run that is merged away within seconds now always reaches the disk.
-On a quick disk and four busy cores, appending 32 million facts took 7.2, 7.0 and 5.2 s before, and 6.3, 6.0 and 4.9 s after, in turn. The machine was getting quieter, so we read that as no change.
+
+`KeyCosts DIR 200 8 tokens 1250000` ran on 32 quiet cores and a quick disk, in turn, beside a process that synced 4 kB every 20 ms. Both builds found the same rows.
+
+| | before | after |
+| --- | --- | --- |
+| the most that the system held unwritten, MiB | 4,876, 4,386, 4,375 | 103, 64, 90 |
+| ns a row, by the clock | 79, 62, 66 | 58, 64, 67 |
+| ns of CPU a row | 560, 484, 505 | 464, 502, 525 |
+| the small sync at the median, ms | 0.8, 0.7, 0.8 | 0.9, 0.8, 0.9 |
+| **at p99** | 15, 6, 6 | **24, 19, 21** |
+| the longest | 69, 7, 9 | 36, 50, 53 |
+
+So the slowest 1% of a log's syncs take about 15 ms more during a backfill. These runs ended before the old build had to write its 4 GB, so they do not show the stall that it had then.
