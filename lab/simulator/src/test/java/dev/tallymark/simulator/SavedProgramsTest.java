@@ -37,6 +37,24 @@ class SavedProgramsTest {
     assertAllAreMissing(missing);
   }
 
+  /** A sender that it has not heard may have dropped rows, so it counts only once it has saved. */
+  @Test
+  void aRestartedTwinSavesAtOnceIfTheOtherIsDown() {
+    var two = new ScriptedFleet(1, 3, 2);
+    var _ = two.deploy("missing", ScriptedFleet.example("missing"));
+    two.scan("p", "d000", HOUR, "out");
+    two.close(5 * HOUR, "d000");
+    two.world.run(45_000);
+    two.tally("t1").crash();
+    for (int restart = 0; restart < 3; restart++) {
+      two.tally("t0").crash();
+      two.tally("t0").start();
+      assertThat(two.world.runUntil(() -> two.tally("t0").node().isWhole(), 4_000))
+          .as(() -> two.tally("t0").node().awaited().toString())
+          .isTrue();
+    }
+  }
+
   @Test
   void aRestartedTwinDoesNotWaitForItsTurnToCountAsACopy() {
     var _ = deployAndSave();

@@ -112,6 +112,9 @@ class SteadyChangesTest {
     fleet.world.run(30_000);
 
     assertThat(isWhole("t0")).as("whole").isFalse();
+    // Its answers or a lag may keep the node from being whole too, but the twin must say so itself.
+    assertThat(fleet.tally("t0").node().awaited())
+        .anyMatch(step -> step.contains("(normal): catching up"));
   }
 
   /** A new program then needs a backfill. */
