@@ -29,6 +29,8 @@
 One run each, on three cores. Beside 800 MiB of answers and with 300 MiB free, the first expiry took 1 MiB, and no node stopped. With a row that had ended, the least free room was 114 MiB, one node put a merge off twice, and none stopped.
 A node with a heap of 512 MiB served after twelve full disks, where it had ended after five. The office with too little room waited, and took changes afterwards.
 
+A model-written campaign of purges under power cuts and full disks gave right rows twice. The erased keys left the files about 42 s after its end both times, which failed its limit of 40 s in the first run. In one run before these and other changes they took 14 s. The last to go were the arrangements' files, which `StorePurge` does not touch. The cause was not traced.
+
 ## Cost
 
 A purge that lacks room now waits, so an erased row stays for longer. The office asks for as much as its store takes, where a purge took about 70% of that. It knows only its owner's room.
