@@ -93,6 +93,8 @@ class AnswersTest {
     Deployment seen = fleet.deploy("seen", SEEN);
     fleet.scan("p", "d000", 1, "arrive");
     fleet.settle();
+    // A copy from another node would hide that it had dropped them.
+    fleet.world.network().lose(one -> one.topic() == Topic.COPY);
     fleet.catalog.setCutOff("t2", false);
 
     assertThat(fleet.answers("t2", seen)).containsExactly(List.of("p"));
