@@ -1955,9 +1955,9 @@ components:
         status: {const: serving}
         name: {type: string}
         checked: {type: boolean}
-        whole: {type: boolean}
+        whole: {type: boolean, description: 'At a tally node: it is a full copy and keeps up, so the other twins may be stopped.'}
         awaits: {type: array, items: {type: string}, description: 'At a tally node that is not whole: what each of its parts is waiting for. The wording may change.'}
-        replayable: {type: boolean, description: 'At a tally node: it is whole, facts have no retention, none has expired, and every site serves and has not closed ahead.'}
+        replayable: {type: boolean, description: 'At a tally node: it is a full copy, facts have no retention, none has expired, and every site serves and has not closed ahead.'}
         catalog_version: {type: integer, format: int64, description: 'At a tally node: the version of its copy of the catalog, by which it judges `whole` and `replayable`.'}
         warning: {type: string}
         troubles: {$ref: '#/components/schemas/Troubles'}

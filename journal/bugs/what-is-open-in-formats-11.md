@@ -5,9 +5,6 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 
 | row | what happens | its test |
 | --- | --- | --- |
-| N53 | A returning tally node takes in its backlog faster than it works, and runs out of memory at each start. Its stand-ins follow | `ReturningNodeTest.theRowsThatItMissed…`, where the queue has a sound program stopped at that node alone. No test has the stand-ins |
-| N55 | A runaway blocks every checkpoint, so no fact expires until it is deleted | `RunawayBesideExpiryTest.andBesideARunaway` |
-| N55 | A backfill does the same while it lasts. `whole` comes too soon, and a checkpoint with over 256 MiB of postponed tuples cannot be read | none |
 | N54 | When delays that keep their order begin to vary, a busy site's lanes fall behind until the line has been timed | `UplinkTest.andThatIsFoundOutAsQuickly` |
 | N57 | A pause of all the other tally nodes at once, of over 3 s, keeps a rebooted site waiting for a dead one | `RestoredSiteTest.norDoesAPauseOfTheOther…` |
 | N60 | An edit of a large state occupies a node's first thread | none |

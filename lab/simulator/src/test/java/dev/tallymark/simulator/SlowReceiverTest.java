@@ -21,13 +21,39 @@ class SlowReceiverTest {
       o(p) :- alone(p, t), alone(q, t), i = range(0, %d + strlen(p) - strlen(q)), i < %d.
       """;
 
+  private final ScriptedFleet fleet = new ScriptedFleet(1, 2, 2, Quotas.DEFAULT, _ -> 10 << 20);
+  private final Deployment slow = fleet.deploy("slow", TWO_STAGES.formatted("arrive", 400_000, 0));
+
   @Test
   void anotherProgramIsLiveBesideIt() {
-    var fleet = new ScriptedFleet(1, 2, 2, Quotas.DEFAULT, _ -> 16 << 20);
-    Deployment slow = fleet.deploy("slow", TWO_STAGES.formatted("arrive", 400_000, 0));
     Deployment quick = fleet.deploy("quick", TWO_STAGES.formatted("depart", 1, 1));
     fleet.close(1, "d000");
     fleet.world.run(30_000);
+    flood();
+
+    fleet.scan("Q", "d000", 3 * HOUR, "depart");
+    fleet.close(4 * HOUR, "d000");
+    fleet.world.run(10_000);
+
+    assertThat(fleet.progressOf("t0", quick)).isEqualTo(4 * HOUR);
+    assertThat(fleet.answers("t0", quick)).containsExactly(List.of("Q"));
+    assertThat(fleet.progressOf("t0", slow)).isLessThan(2 * HOUR);
+  }
+
+  @Test
+  void aNodeThatRestartsBecomesWhole() {
+    fleet.close(1, "d000");
+    fleet.world.run(30_000);
+    flood();
+    fleet.world.run(10_000);
+    fleet.tally("t1").crash();
+    fleet.tally("t1").start();
+
+    assertThat(fleet.world.runUntil(() -> fleet.tally("t1").node().isWhole(), 40_000)).isTrue();
+    assertThat(fleet.progressOf("t0", slow)).isLessThan(2 * HOUR);
+  }
+
+  private void flood() {
     // Work takes no virtual time, so the turns are spaced out.
     fleet.busyThreads.slowDown(100);
     List<byte[]> scans =
@@ -37,13 +63,5 @@ class SlowReceiverTest {
     fleet.member("d000-a").call(node -> node.append(0, scans, false, _ -> {}));
     fleet.close(2 * HOUR, "d000");
     fleet.world.run(10_000);
-
-    fleet.scan("Q", "d000", 3 * HOUR, "depart");
-    fleet.close(4 * HOUR, "d000");
-    fleet.world.run(10_000);
-
-    assertThat(fleet.progressOf("t0", quick)).isEqualTo(4 * HOUR);
-    assertThat(fleet.answers("t0", quick)).containsExactly(List.of("Q"));
-    assertThat(fleet.progressOf("t0", slow)).isLessThan(2 * HOUR);
   }
 }

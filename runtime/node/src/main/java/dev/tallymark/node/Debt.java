@@ -22,6 +22,11 @@ final class Debt {
     owed += amount;
   }
 
+  /** A program that owed nothing keeps its savings. */
+  void resumeWith(long arrears) {
+    owed = arrears > 0 ? arrears : owed;
+  }
+
   void earn(long inputs) {
     owed -= inputs * perInput;
   }

@@ -203,6 +203,11 @@ public final class RunawayGuard {
     earn(inputs);
   }
 
+  /** What it was just {@link #fed} follows from ticks alone, which account for no state. */
+  public synchronized void wasFedTicks(long inputs) {
+    explainedBytes -= inputs * STATE_PER_INPUT;
+  }
+
   /** Rows have been sifted for it, which does not end its rest. */
   public synchronized void earn(long inputs) {
     workDebt.earn(inputs);
@@ -219,6 +224,23 @@ public final class RunawayGuard {
     long further = Math.clamp(stored - foundInputs, 0, inputs);
     foundInputs += further;
     explainedBytes += further * STATE_PER_INPUT;
+  }
+
+  /** To be saved with the program. */
+  public synchronized Arrears arrears() {
+    return resting
+        ? Arrears.NONE
+        : new Arrears(
+            Math.max(0, workDebt.owed()),
+            Math.max(0, outputDebt.owed()),
+            swollen ? explainedBytes : Long.MAX_VALUE);
+  }
+
+  /** After {@link #restored}. */
+  public void resumeWith(Arrears arrears) {
+    workDebt.resumeWith(arrears.work());
+    outputDebt.resumeWith(arrears.output());
+    explainedBytes = Math.min(explainedBytes, arrears.explainedBytes());
   }
 
   /** It starts from a checkpoint, with the savings that so much state allows. */

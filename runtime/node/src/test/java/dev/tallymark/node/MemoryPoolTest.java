@@ -206,6 +206,15 @@ class MemoryPoolTest {
     assertThat(fed.stopped()).isPresent();
   }
 
+  @Test
+  void aProgramThatWasSavedInDebtIsRestoredInDebt() {
+    RunawayGuard guard = guard();
+    guard.restored(MIB);
+    guard.resumeWith(new Arrears(1_000, 2_000, Long.MAX_VALUE));
+    guard.fed(0);
+    assertThat(guard.arrears()).isEqualTo(new Arrears(1_000, 2_000, Long.MAX_VALUE));
+  }
+
   private static RunawayGuard honest(MemoryPool pool, long mebibytes) {
     RunawayGuard guard = pool.guard(new Deployment(1, "p", "", 0), new Stopped(), () -> {});
     guard.fed(mebibytes * MIB / 100);

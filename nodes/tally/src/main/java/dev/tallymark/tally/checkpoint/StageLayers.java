@@ -1,6 +1,7 @@
 package dev.tallymark.tally.checkpoint;
 
 import dev.tallymark.engine.Engine;
+import dev.tallymark.node.Arrears;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
@@ -24,12 +25,13 @@ public final class StageLayers {
   public static final StageLayers NONE = new StageLayers(List.of());
 
   /** A section of a checkpoint, and what an engine is restored from. */
-  public record Section(StageLayers layers, InputStream contents) {}
+  public record Section(StageLayers layers, InputStream contents, Arrears arrears) {}
 
   /** Up to version 5 of the store a section was the saved engine itself, which never begins so. */
   private static final int MARKER = 'L';
 
   private static final int LAYERS_TAG = 1;
+  private static final int ARREARS_TAG = 2;
 
   /** The oldest is the first. */
   private final List<SavedLayer> layers;
@@ -43,20 +45,24 @@ public final class StageLayers {
     int first = in.read();
     if (first != MARKER) {
       in.unread(first);
-      return new Section(NONE, in);
+      return new Section(NONE, in, Arrears.NONE);
     }
+    TaggedFields fields = TaggedFields.read(new In(in.readAllBytes()));
     var saved =
         new StageLayers(
-            TaggedFields.read(new In(in.readAllBytes()))
+            fields
                 .get(LAYERS_TAG, field -> field.list(SavedLayer::read))
                 .orElseThrow(() -> new In.Malformed("a saved engine has no layers")));
-    return new Section(saved, saved.open(folder));
+    return new Section(
+        saved, saved.open(folder), fields.get(ARREARS_TAG, Arrears::read).orElse(Arrears.NONE));
   }
 
-  public void write(OutputStream section) throws IOException {
+  /** {@code arrears} are those of the engine's program. */
+  public void write(OutputStream section, Arrears arrears) throws IOException {
     var out = new Out().octet(MARKER);
-    new TaggedFields()
-        .put(LAYERS_TAG, layers, (all, o) -> o.list(all, SavedLayer::write))
+    TaggedFields fields =
+        new TaggedFields().put(LAYERS_TAG, layers, (all, o) -> o.list(all, SavedLayer::write));
+    (arrears.equals(Arrears.NONE) ? fields : fields.put(ARREARS_TAG, arrears, Arrears::write))
         .write(out);
     section.write(out.toBytes());
   }

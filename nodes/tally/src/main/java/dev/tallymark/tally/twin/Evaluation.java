@@ -9,6 +9,7 @@ import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.arrange.ArrangedEngine;
+import dev.tallymark.node.Arrears;
 import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -74,6 +76,8 @@ final class Evaluation implements InputOwner {
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
 
   private final PackedAnswers packedAnswers;
+  private final Arrears arrears;
+  private final Set<String> fromTicksAlone;
   private final ReadWindow readWindow = new ReadWindow();
   private final List<SavedStage> unread = new ArrayList<>(0);
   private List<Item.Derived> unsent = new ArrayList<>();
@@ -121,6 +125,7 @@ final class Evaluation implements InputOwner {
     this.arrangements = arrangements;
     this.keeper = keeper;
     this.ticks = ticks;
+    fromTicksAlone = ticks.sentFromTicksAlone();
     this.planned = planned;
     this.guard = guard;
     id = planned.id();
@@ -129,6 +134,7 @@ final class Evaluation implements InputOwner {
     oldTicks = new TicksFrom1970(planned);
     packedAnswers = new PackedAnswers(guard.pages());
     boolean restoring = !saved.isEmpty();
+    arrears = restoring ? saved.getFirst().arrears() : Arrears.NONE;
     endSave(saved.stream().map(StageLayers.Section::layers).toList());
     for (int number = 1; number < planned.plan().stages().size(); number++) {
       int stage = number;
@@ -189,6 +195,7 @@ final class Evaluation implements InputOwner {
   void resume(List<Engine> engines) {
     engines.forEach(engine -> unread.removeFirst().add.accept(engine));
     guard.restored(ownBytes());
+    guard.resumeWith(arrears);
     // It may have been saved beyond its quota, while it waited for a depot.
     guard.setDelayed(true);
     guard.waitsWith(pendingCandidates() + engines.stream().mapToLong(Engine::unjoinedRows).sum());
@@ -221,6 +228,9 @@ final class Evaluation implements InputOwner {
   void take(Item.Derived item) {
     Send send = planned.send(item.stage(), item.send());
     count(item.tuple().values());
+    if (fromTicksAlone.contains(send.relation())) {
+      guard.wasFedTicks(RunawayGuard.inputsIn(item.tuple().values()));
+    }
     if (item.stage() == 0) {
       countFromDepot(item.tuple().values());
     }

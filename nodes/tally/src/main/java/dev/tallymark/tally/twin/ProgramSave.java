@@ -1,6 +1,7 @@
 package dev.tallymark.tally.twin;
 
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.node.Arrears;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.StoredFile;
@@ -24,6 +25,7 @@ final class ProgramSave {
   private final Evaluation evaluation;
   private final FileStore folder;
   private final long stateBytes;
+  private final Arrears arrears;
   private final List<StageLayers> last;
   private final List<StageLayers> written = new ArrayList<>();
   private @Nullable LayerSave open;
@@ -36,6 +38,7 @@ final class ProgramSave {
     this.evaluation = evaluation;
     this.folder = folder;
     stateBytes = evaluation.weighedBytes();
+    arrears = evaluation.guard().arrears();
     last = evaluation.lastSave();
     if (evaluation.isAsLastSaved()) {
       written.addAll(last);
@@ -61,6 +64,10 @@ final class ProgramSave {
   /** What the program held when it was taken. */
   long stateBytes() {
     return stateBytes;
+  }
+
+  Arrears arrears() {
+    return arrears;
   }
 
   Deployment program() {

@@ -201,7 +201,7 @@ final class ProgramSaves {
     saved.add(save.program());
     savedStateBytes += save.stateBytes();
     for (StageLayers stage : save.written()) {
-      draft.add(stage::write);
+      draft.add(section -> stage.write(section, save.arrears()));
       stage.files().forEach(files::add);
       savedBytes += stage.bytes();
     }

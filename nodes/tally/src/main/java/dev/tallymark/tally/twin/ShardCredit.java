@@ -28,7 +28,10 @@ final class ShardCredit {
   /** For so much longer than it was open may one program keep the flows closed. */
   private static final long PATIENCE_MILLIS = 500;
 
-  /** The same without a break, while the twin reads what it has missed. */
+  /**
+   * The same without a break, while the twin reads what it has missed. That holds even for the only
+   * program, since no fact expires until the twin has read it all.
+   */
   private static final long RETURNING_PATIENCE_MILLIS = 10_000;
 
   private final Clock clock;
@@ -106,7 +109,7 @@ final class ShardCredit {
     leftOut.retainAll(
         fed.stream().filter(one -> one.inboxBytes() > limit / 4).map(Evaluation::id).toList());
     if (withheldMillis > (returning ? RETURNING_PATIENCE_MILLIS : PATIENCE_MILLIS)
-        && fed.size() > leftOut.size() + 1) {
+        && (returning || fed.size() > leftOut.size() + 1)) {
       withheldMillis = 0;
       fed.stream()
           .filter(one -> !leftOut.contains(one.id()))

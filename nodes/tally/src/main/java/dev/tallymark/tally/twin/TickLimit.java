@@ -368,6 +368,32 @@ final class TickLimit {
     return stages.stream().flatMap(stage -> stage.strata().stream()).flatMap(List::stream).toList();
   }
 
+  /**
+   * The relations whose tuples pass between shards without any fact behind them, unless they are
+   * made in steps, which have their own bound.
+   */
+  Set<String> sentFromTicksAlone() {
+    if (!plan.ticks() || stepsAheadOfLaterStages || !passesTicksOn(plan)) {
+      return Set.of();
+    }
+    List<Step> steps = stepsOf(plan.stages());
+    var fromFacts = new HashSet<String>();
+    plan.stages().stream()
+        .flatMap(stage -> stage.tables().stream())
+        .filter(table -> table.relation().kind() instanceof Relation.Stream)
+        .forEach(table -> fromFacts.add(table.relation().name()));
+    plan.stages().getFirst().sends().forEach(send -> fromFacts.add(send.relation()));
+    for (int before = -1; before != fromFacts.size(); ) {
+      before = fromFacts.size();
+      steps.stream()
+          .filter(step -> drivers(step).anyMatch(fromFacts::contains))
+          .forEach(step -> fromFacts.add(step.head().relation()));
+    }
+    Set<String> fromTicks = followingFromTicks(plan.stages());
+    fromTicks.removeAll(fromFacts);
+    return fromTicks;
+  }
+
   static Set<String> followingFromTicks(List<Stage> stages) {
     List<Step> steps = stepsOf(stages);
     var derived = new HashSet<String>();

@@ -1,0 +1,72 @@
+package dev.tallymark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Quotas;
+import dev.tallymark.tally.Tally;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+
+/** A runaway is saved before it has used its quota. */
+class SavedRunawayTest {
+  /** Each tick is a candidate until all of them have been made. */
+  private static final String TICKS =
+      """
+      .decl out(w: time) .output out
+      out(w) :- tick(1ms, w), !{ scan{at: t}, bucket(t, 1ms) = w }.
+      """;
+
+  /** It would otherwise go to the disk, where it could grow fourfold in each life. */
+  @Test
+  void aRestartDoesNotExplainItsState() {
+    var fleet = new ScriptedFleet(1, 1, 1, Quotas.DEFAULT, _ -> 128L << 20);
+    fleet.tally("t0").disk().setScratchCapacity(1L << 30);
+    restart(fleet);
+    Deployment runaway = start(fleet, TICKS, 500);
+    fleet.world.run(25_000);
+    assertThat(isStopped(fleet, runaway)).isFalse();
+    restart(fleet);
+    long most = 0;
+    for (int look = 0; look < 200 && !isStopped(fleet, runaway); look++) {
+      fleet.world.run(1_000);
+      most = Math.max(most, fleet.tally("t0").disk().scratchBytes());
+    }
+    assertThat(isStopped(fleet, runaway)).isTrue();
+    assertThat(most).as("beyond what went there while it was restored").isLessThan(16 << 20);
+  }
+
+  /** On two shards it sends itself each tick, and those tuples must not pass for input. */
+  @Test
+  void ticksThatPassBetweenShardsExplainNoState() {
+    var fleet = new ScriptedFleet(1, 1, 2, Quotas.DEFAULT, _ -> 32L << 20);
+    fleet.tally("t0").disk().setScratchCapacity(1L << 30);
+    restart(fleet);
+    Deployment runaway = start(fleet, TICKS, 100);
+    for (int look = 0; look < 30 && !isStopped(fleet, runaway); look++) {
+      fleet.world.run(1_000);
+      assertThat(fleet.tally("t0").disk().scratchBytes()).isZero();
+    }
+    assertThat(isStopped(fleet, runaway)).isTrue();
+  }
+
+  private static Deployment start(ScriptedFleet fleet, String source, long turnMillis) {
+    Deployment runaway = fleet.deploy("runaway", source);
+    // Work takes no virtual time, so the turns are spaced out.
+    fleet.busyThreads.slowDown(turnMillis);
+    fleet.close(48 * ScriptedFleet.HOUR, "d000");
+    return runaway;
+  }
+
+  private static void restart(ScriptedFleet fleet) {
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+  }
+
+  private static boolean isStopped(ScriptedFleet fleet, Deployment program) {
+    var usage = new ArrayList<Tally.Usage>();
+    fleet.tally("t0").call(node -> node.usage(program, usage::add));
+    fleet.world.runUntil(() -> !usage.isEmpty(), 30_000);
+    return !usage.getFirst().stops().isEmpty();
+  }
+}
