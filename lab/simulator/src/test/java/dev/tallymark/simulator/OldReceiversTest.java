@@ -21,6 +21,20 @@ import org.junit.jupiter.api.Test;
 class OldReceiversTest {
   private static final long START = 480 * HOUR;
 
+  /** The senders must have trimmed by the time that the old disks are back, or they never will. */
+  private static final long TRIMMED = 22_000;
+
+  /** An hour's count crosses the shards after 25 hours, and waits there until 36 have passed. */
+  private static final String LOSSES =
+      """
+      .decl lost(parcel: symbol, depot: symbol, at: time)
+      lost(p, d, t) :- scan{parcel: p, depot: d, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 24h }.
+      .decl losses(depot: symbol, hour: time, n: number)
+      .output losses
+      losses(d, w, n) :- lost(_, d, t), w = bucket(t, 1h), n = count : { lost(_, d, u), w <= u, u < w + 1h },
+          !{ scan{depot: d, status: "audit", at: v}, w < v, v <= w + 36h }.
+      """;
+
   @Test
   void theTwinThatRefusesThemCopiesTheOther() {
     // Which shard counts depends on a hash, so each takes both parts.
@@ -48,12 +62,12 @@ class OldReceiversTest {
     fleet.world.network().cut(List.of(first), List.of(one));
     fleet.world.network().cut(List.of(second), List.of(other));
     fleet.scans(LongStream.range(0, 64).mapToObj(i -> "p" + i).toList(), "d000", START, "arrive");
-    fleet.close(START + 24 * HOUR + 100, "d000", "d001");
+    fleet.close(START + 26 * HOUR, "d000", "d001");
     fleet.world.run(12_000);
     FakeDisk.Copy oldFirst = fleet.tally(first).disk().copy();
     FakeDisk.Copy oldSecond = fleet.tally(second).disk().copy();
     fleet.world.network().heal();
-    fleet.world.run(20_000);
+    fleet.world.run(2 * TRIMMED);
     putBack(fleet, first, oldFirst);
     putBack(fleet, second, oldSecond);
     fleet.world.run(100_000);
@@ -98,8 +112,8 @@ class OldReceiversTest {
     FakeDisk.Copy oldSecond = fleet.tally(second).disk().copy();
     fleet.tally(away).crash();
     fleet.scans(LongStream.range(0, 64).mapToObj(i -> "p" + i).toList(), "d000", START, "arrive");
-    fleet.close(START + 24 * HOUR + 100, "d000", "d001");
-    fleet.world.run(12_000);
+    fleet.close(START + 26 * HOUR, "d000", "d001");
+    fleet.world.run(TRIMMED);
     putBack(fleet, first, oldFirst);
     putBack(fleet, second, oldSecond);
     var _ =
@@ -137,7 +151,7 @@ class OldReceiversTest {
         fleet.scan(day + "-" + parcel, "d00" + parcel, START + day * 24 * HOUR, "arrive");
       }
     }
-    closeAll(fleet, START + 200 * HOUR);
+    closeAll(fleet, START + 195 * HOUR);
     fleet.world.run(12_000);
     List<String> receivers = List.of("t4", "t5", "t6", "t7");
     List<FakeDisk.Copy> old =
@@ -150,7 +164,7 @@ class OldReceiversTest {
   }
 
   private static Deployment deployAndExpire(ScriptedFleet fleet) {
-    Deployment losses = fleet.deploy("losses", InvariantsTest.LOSSES);
+    Deployment losses = fleet.deploy("losses", LOSSES);
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(240 * HOUR), OptionalLong.empty()));
     fleet.scan("expired", "d000", 1, "arrive");
     closeAll(fleet, START - 1);
@@ -171,7 +185,7 @@ class OldReceiversTest {
 
   private static void putBackWhileAway(String first, String second, String away, long millis) {
     var fleet = new ScriptedFleet(2, 4, 2);
-    Deployment losses = fleet.deploy("losses", InvariantsTest.LOSSES);
+    Deployment losses = fleet.deploy("losses", LOSSES);
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(240 * HOUR), OptionalLong.empty()));
     fleet.scan("expired", "d000", 1, "arrive");
     fleet.close(START - 1, "d000", "d001");
@@ -182,8 +196,8 @@ class OldReceiversTest {
     FakeDisk.Copy oldSecond = fleet.tally(second).disk().copy();
     fleet.tally(away).crash();
     fleet.scans(LongStream.range(0, 64).mapToObj(i -> "p" + i).toList(), "d000", START, "arrive");
-    fleet.close(START + 24 * HOUR + 100, "d000", "d001");
-    fleet.world.run(12_000);
+    fleet.close(START + 26 * HOUR, "d000", "d001");
+    fleet.world.run(TRIMMED);
     putBack(fleet, first, oldFirst);
     putBack(fleet, second, oldSecond);
     fleet.tally(away).start();
