@@ -23,6 +23,7 @@ Only the last was built.
 - A version that shortened a wait had given its totals by catching up, so undoing that table doubled them. A forerunner now names its predecessor, and the groups that this had open count as given.
 - The copy of the old union of punctual and late facts passed for the run's own lateness. We first left out forerunners with a longer one, and the checker found a doubled day within 75 chains. The copy is now an ordinary relation.
 - The proof of keys takes no time from a table as fixed, so a count from a pickup to its listed deadline had no guard at first. In a group the pickup says which window is meant.
+- A guard is a wait too. Where a table shifted a window, the analysis could not bound it by the forerunner's end, so a finished row counted as final after the change and came again. New chains found that after the first fix was in. The copy now bounds each fact's clock, and a guard that is not shown to end by the change is dropped.
 - Equal dates give the analysis no bound, so the guard read all history. It spells out that the two times are within 26 hours.
 
 **Cost.** Only a report with no key whose wait a table or a lateness has moved gets a guard. It evaluates its rules once more for each forerunner, over the facts around the change, and reads up to 26 hours further back, or 51 for a label. Each later row costs one lookup in a relation that no longer grows. A table that only gains rows makes no guard. None of this was timed.

@@ -171,8 +171,9 @@ public final class Changes {
             new RunScope(Time.FOR_EVER, next.tables(), List.of()).after(found));
     return !found.isEmpty()
             && Compiler.analyze(next.rules(), layout, run)
-                .then(rules -> Compiler.planToStore(rules, layout, run))
                 .value()
+                .filter(rules -> Forerunners.delayNothing(rules.own(), at))
+                .flatMap(rules -> Compiler.planToStore(rules, layout, run).value())
                 .isPresent()
         ? List.copyOf(found)
         : List.of();

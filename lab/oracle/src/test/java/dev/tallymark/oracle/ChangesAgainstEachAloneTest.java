@@ -53,6 +53,14 @@ class ChangesAgainstEachAloneTest {
   }
 
   @Test
+  void aGuardAgainstSecondTotalsPutsNoRowOff() {
+    int seed = 7_110_002;
+    List<Family> families = ChangeFamilies.COMPOSED;
+    ChangeChecker.run(
+        1, _ -> Optional.of(ChangeFamilies.chain(families.get(seed % families.size()), seed)));
+  }
+
+  @Test
   void changesThatSwapTheScansThatCount() {
     check(50, SwapFamilies.ALL);
   }

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.lookback.Derivations.Way;
 import dev.tallymark.analyzer.lookback.Forerunner.Report;
 import dev.tallymark.analyzer.lookback.Forerunner.Setting;
@@ -74,6 +75,11 @@ public final class Forerunners {
                     new Forerunners(Version.of(rules, one, Time.NEVER), old, tables, ended.from())
                         .haveThe(reports, ended.from()));
     return Optional.of(new Forerunner(ended.from(), ended.until(), earlier, predecessor, reports));
+  }
+
+  /** Whether the guards in a run's rules wait for nothing after its version began. */
+  public static boolean delayNothing(Analysis guarded, long began) {
+    return GivenTotals.endBy(began, guarded);
   }
 
   private static Setting settingOf(VersionRules version) {

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
@@ -7,6 +8,7 @@ import dev.tallymark.analyzer.lookback.Derivations.Way;
 import dev.tallymark.analyzer.lookback.Forerunner.Report;
 import dev.tallymark.analyzer.lookback.SameRules.Version;
 import dev.tallymark.analyzer.lookback.TotalGroup.Form;
+import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
@@ -23,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Keeps a group from getting a second total where the log cannot, since the row does not show which
@@ -30,6 +33,8 @@ import java.util.Optional;
  * those out. So a group that the earlier version passed over still gets its total.
  */
 final class GivenTotals {
+  private static final String GIVEN = "/given by";
+
   private final Program written;
   private final long since;
   private final Version next;
@@ -70,14 +75,21 @@ final class GivenTotals {
       List<TotalGroup> after = both.groupsOf(next, report.output());
       List<Rule> ways = guarded.computeIfAbsent(report.output(), this::writtenOut);
       for (int i = 0; i < after.size(); i++) {
-        String given = nameOf(report, i, "/given by" + suffix);
+        String given = nameOf(report, i, GIVEN + suffix);
         Way way = next.waysOf(report.output()).get(i);
         Literal guard =
             StampTests.none(isIn(given, after.get(i), report), Variables.of(way.body()));
         ways.set(i, with(ways.get(i), List.of(guard)));
 
         Way old = both.old().waysOf(report.output()).get(i);
-        Rule rule = ScopedProgram.renamed(ruleOf(given, before.get(i), report, old.body()), copies);
+        Rule rule =
+            ScopedProgram.renamed(
+                ruleOf(
+                    given,
+                    before.get(i),
+                    report,
+                    readingUpTo(version.until(), old.body(), both.old().rules())),
+                copies);
         var inForce = new ArrayList<>(finalBy(old, version.until()));
         if (version.from() != Time.NEVER) {
           inForce.add(StampTests.anyLater(old.waits(), version.from()));
@@ -107,6 +119,42 @@ final class GivenTotals {
     timeless.removeIf(relation -> !pair.old().rules().needs().timeless(relation));
     Map<String, String> copies = copy(new SameRules(pair.old(), next, timeless), "/for " + name);
     add(ScopedProgram.renamed(ruleOf(name, group, report, body), copies));
+  }
+
+  /** Spells out what a row's waits imply, so that a guard waits for nothing after that time. */
+  private static List<Literal> readingUpTo(long until, List<Literal> body, Derivations rules) {
+    var bounded = new ArrayList<Literal>();
+    for (Literal literal : body) {
+      bounded.add(
+          literal instanceof Literal.Point point
+              ? Points.with(point, readingUpTo(until, point.body(), rules))
+              : literal);
+      if (rules.streamOf(literal).orElse(null) instanceof Relation stream) {
+        bounded.add(
+            ImpliedBounds.atMost(
+                rules.clockOf(literal).orElseThrow(), until - rules.latenessOf(stream)));
+      }
+    }
+    return List.copyOf(bounded);
+  }
+
+  /**
+   * A guard that could end later would put rows off, and so move them from one version to the next.
+   */
+  static boolean endBy(long time, Analysis guarded) {
+    return guarded.points().stream()
+        .filter(
+            verdict ->
+                Literals.atoms(List.of(verdict.point())).stream()
+                    .anyMatch(atom -> atom.relation().contains(GIVEN)))
+        .flatMap(
+            verdict ->
+                verdict instanceof Analysis.Waits waits ? waits.need().stream() : Stream.empty())
+        .allMatch(
+            wait ->
+                wait.through().stream()
+                    .map(Linear::of)
+                    .anyMatch(end -> end.isConstant() && end.constant() <= time));
   }
 
   private static String nameOf(Report report, int way, String suffix) {
