@@ -73,6 +73,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Broad programs send shares, and keep no copies of the facts](broad-programs-send-shares-and-keep-no-copies.md)
 
 ## The engine
+- [The stages of a program run at once, and a row costs each of them less](the-stages-of-a-program-run-at-once.md)
 - [One index for sets, ranges and hot keys](one-index-for-sets-ranges-and-hot-keys.md): one structure to find repeats and ranges, at any skew.
 - [Waiting rows lie in runs](waiting-rows-lie-in-runs.md): the first engine was slower than Soufflé, from cache misses.
 - [Symbols that need no dictionary](symbols-that-need-no-dictionary.md): barcodes packed into 64 bits.
@@ -86,6 +87,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Rows share a search for their depots](rows-share-a-search-for-their-depots.md)
 
 ## Arrangements
+- [Larger batches and wider merges of keys gain nothing in a fleet](larger-batches-of-keys-gain-nothing-in-a-fleet.md)
 - [Programs search shared arrangements in place](programs-search-arrangements-in-place.md): memory follows the facts, and batch operators only sift. It replaces the sieve and the shelf.
 - [A candidate is sifted by its own deadline](a-candidate-is-sifted-by-its-own-deadline.md): waits whose length is a column or a static value search arrangements too.
 - [A twin orders its arrangements](a-twin-orders-its-arrangements.md): who decides their columns, and why each lane has its own.
@@ -111,6 +113,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [When the files outgrow memory, the rows of the lanes that may wait give way](rows-give-way-when-the-files-outgrow-memory.md)
 
 ## Flows and tally nodes
+- [A program is saved between any two rows](a-program-is-saved-between-any-two-rows.md)
 - [Every sender is a log, and every receiver is idempotent](every-sender-is-a-log.md): one kind of recovery for all three kinds of link.
 - [One scheduler shares a site's line](one-scheduler-shares-a-sites-line.md): priorities, a window that follows the round trip, and no repeat of what still waits.
 - [One twin of each shard catches up first](one-twin-of-each-shard-catches-up-first.md): where the seconds go when all tally nodes return.
@@ -148,6 +151,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [The heap levels off over thirty days, so nothing was changed for that](the-heap-levels-off-over-thirty-days.md)
 
 ## Backfills
+- [Programs work beside a backfill's appends, and a large one gets a wider read window](programs-work-beside-a-backfills-appends.md)
 - [A depot reads its history on workers, and spools extracts](history-is-read-on-workers-and-spooled.md): the hub's one thread was the limit. Partly replaced by [one spool](one-spool-reads-all-history.md).
 - [A backfill has a flow of its own](a-backfill-has-a-flow-of-its-own.md): cohorts, in place of a rate.
 - [A mass backfill takes few passes](a-mass-backfill-takes-few-passes.md): five reasons why 3,000 programs did not become live.
@@ -191,6 +195,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A damaged file ends one twin, which then starts as after a crash](a-damaged-file-ends-one-twin.md)
 
 ## The depot
+- [A paused member takes its place back from a slow spare at once](a-paused-member-takes-its-place-back-at-once.md)
 - [Closes wait for one account of the calls that are on their way](closes-wait-for-one-account-of-calls.md)
 - [The two quickest machines of a site are its pair](the-two-quickest-machines-are-the-pair.md)
 - [A failover crosses the site's line twice](a-failover-crosses-the-line-twice.md)
@@ -276,6 +281,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A checkpoint that cannot be read is derived again](an-unreadable-checkpoint-is-derived-again.md): it once cost a depot its whole store.
 
 ## Changes of programs and tables
+- [A run derives again which groups have had their total](a-run-derives-the-totals-that-came-before-it.md)
 - [Finality is a state's only ruler](finality-is-a-states-only-ruler.md)
 - [A report's key needs a proof, and takes nothing from the log](a-key-needs-a-proof.md)
 - [A version ends behind a fence at the answers](a-version-ends-behind-a-fence.md): why not at the twins, and why stamps alone lose rows.
@@ -354,6 +360,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Trials from outside of sweeps, rejoins and spares](trials-from-outside-of-sweeps-rejoins-and-spares.md)
 
 ## Measuring
+- [The first fixes of formats 11 cost no speed that we can measure](the-first-fixes-of-formats-11-cost-no-speed.md)
 - [Quiet figures after the second speed work](quiet-figures-after-the-second-speed-work.md): real alerts, faults, a slow machine and the peak.
 - [Flink still takes less CPU, and twice the shards backfill only 1.3 times as fast](flink-still-takes-less-cpu-and-two-shards-gain-a-quarter.md): every run of both, on quiet cores.
 - [The calm wait did not fall, and a storm of alerts is 3.5 times quicker](the-calm-wait-did-not-fall.md)

@@ -13,9 +13,9 @@ Three model-written tests began on 9e5374a43 with the promises and the known bug
 | those of changes and states | 10 | mended. [Cases beside them](bugs/what-is-open-in-formats-11.md) are open |
 | those of spares, cursors, closes and `status` | 2 | one is mended, and N58 is open with a filter |
 
-**Every first fix of a family had regressions,** and most were found within ten minutes, after the row's own scripts and its new tests had passed. The worst came from parts that widen or withhold on a guess: respelled constants, stand-ins, and reopening a lost office's close. So the last mends, which nobody has tried to break, deserve the first look.
+**Every first fix of a family had regressions,** and most were found within ten minutes, after the row's own scripts and its new tests had passed. The worst came from parts that widen or withhold on a guess: respelled constants, stand-ins, and reopening a lost office's close. The last mends had only minutes of attack, which found [one more](bugs/stuck-clocks-held-the-closes-without-bound.md).
 
-**Checks that were changed** were read by one of those tests. It found four new excuses in the checker of changes and one in `PurgeCampaignTest`, and a test whose input had been changed. Their authors then narrowed them, and nobody else has read the result. Nor has anybody else read the changes to `ReplaceIT`, `PurgeTest` and `TransportTest`. The older excuses of `ChangeChecker` still stand.
+**Checks that were changed** were read by one of those tests. It found four new excuses in the checker of changes and one in `PurgeCampaignTest`, and a test whose input had been changed. Their authors then narrowed them. A second review found several still wider than the manual, and `TransportTest` and `ReplaceIT` weakened, and those were made stricter again. The older excuses of `ChangeChecker` still stand.
 
 ## What the records of clients' requests showed
 

@@ -182,9 +182,9 @@ It had 577 million facts and 762 programs, ran once, and took 35 core-hours. The
 
 - **The alert is one core's work, done late.** It needed 80 s of a core at each twin, nearly all for the last 24 hours, when its candidates fall due. It never stood still for over 20 s, so the stalls of the fourth run are still not explained.
 - **The window followed the faster twin of each shard.** When the alert was live, the slower twins' first stages were 15 and 18 hours behind, with 1.5 million tuples waiting and twice the state. They needed 65 and 170 s more.
-  One of the faster twins was killed meanwhile, and the alert stood still for 32 s, although the other's health said `whole`. Both are mended.
+  One of the faster twins was killed meanwhile, and the alert stood still for 32 s, although the other's health said `whole`. The window now follows the hindmost stage, and `whole` compares the twins.
 - **One node stopped itself for 20 s, because a sync had not returned for 10 s.** Its disk took 93 MB/s and was 92% busy, while the backfill wrote more into the page cache. It began again from its last checkpoint. We first took it for a slower machine.
-  Nothing bounds the bytes that a backfill has written and not synced. That is open.
+  Nothing bounded the bytes that a backfill had written and not synced. [Now they are bounded](bugs/a-backfills-writes-held-up-the-logs-sync.md), but not in the fifth run, where no node stopped.
 - The killed node was whole 29 s after its start, and the emptied one after 76 s, with 10 GB.
 - **The depots' first minute is left as it is.** With 3,012 programs an owner of 5.9 million facts took 39 CPU-s: 14 for three passes over its log, 7 for its feed, and 3 for the index of symbols, which its replica builds too. No part stands out, and it counts only because 49 nodes share a machine.
 
@@ -193,15 +193,65 @@ It had 577 million facts and 762 programs, ran once, and took 35 core-hours. The
 Since then a twin saves without a pause and by a budget of time, its programs work beside a backfill's appends, a program's stages run at once, shards get credit by bytes, and a node that returns copies only what it lacks. Each was measured on at most a seventh of one node's rows.
 **Is the complete alert live within 300 s beside 3,011 programs, are its answers right over two billion facts, and when are a killed and an emptied node whole at the peak?** The fleet and its layout are those of the second and third runs.
 
+## The fifth run, at c0ed1d9ae
+
+```sh
+bench --seed 6303 --depots 600 --programs all,alert --analysts 3000 --depots-named 600 --attach-missing 2 --cluster ... --from ... \
+  --sample 500 --pauses one --patience 900 --warmup 45 --seconds 360 --peak 5 --peak-after 150
+```
+
+It had 2.26 billion facts, and ran once, for 287 core-hours. **Every target was missed, and the benchmark called the run incomplete,** since 770 programs were behind at its end.
+The hosts took 14% of the tally nodes' time, and a third to a half of it from three of them for minutes at a time. The thin lines began shortly before the measuring.
+
+**None of 27,946 sampled answers was wrong. The complete alert's were checked too, for the first time at this size: all 188 that were sampled of 161,697 were right, and none was missing.**
+The alert had not caught up when the benchmark stopped listening. So a model-written driver, which is not in the repository, subscribed to the same fleet afterwards, and gave the benchmark's own ledger and examiner what came. To get there we stopped the three slowest twins.
+
+| phase | took | limit | half, 90% and all had finished | computing, in the kernel, stolen, on disk, idle: % of all cores | why the last were last |
+| --- | ---: | ---: | --- | --- | --- |
+| loading the history | 364 s | not counted | 140, 196, 364 s | | the hub |
+| deploying | 40 s | 1 s | | depots 81, 14, 4, 0.1, 1; tally nodes 34, 18, 15, 0.4, 32 | 50 nodes share each depot machine |
+| `missing` is live, from its deploy | 156 s | 10 s | | | it waits for the depots |
+| **all but the complete alert are live** | **636 s** | **68 s** | 414, 435, 636 s | up to the 90%: tally nodes 45, 18, 14, 0.8, 22; depots 22, 9, 11, 0.6, 57; hub 16, 4, 4, 0.4, 76. In the tail: tally nodes 36, 13, 15, 1.2, 35 | more work: `skipped_step`, `throughput` and `losses_by_period`, each with one stage on one core |
+| **the complete alert** | **not live in 1,450 s,** when the traffic ended | | | from 640 to 750 s: tally nodes 27, 12, 17, 1, 44 | waiting for the slowest twin of the fleet |
+
+| a close, ms after it was due | limit | half, 90% and all of the nodes, at the median close | all, at p99 |
+| --- | ---: | --- | ---: |
+| calm: the owner begins it | 0 | 3, 11, 17 | 108 |
+| calm: it is committed and sealed | 4 | 18, 41, 78 | 341 |
+| **calm: the subscriber of `missing` has it** | **48** | **110** | **502** |
+| calm: the analysts' subscribers have it | 48 | 257 | 1,030 |
+| at the peak: it is committed and sealed | 4 | 16, 47, 109 | 798 |
+| **at the peak: the subscriber of `missing` has it** | **48** | **200** | **862** |
+| at the peak: the narrow analysts' subscribers have it | 48 | 1,346 | never |
+
+The alert was catching up throughout. While it was calm, the tally nodes used 16 cores, and the depots about 22. At the peak one tally node was killed, another emptied, and the hub's first member killed. No punctual scan of 34 million was refused.
+
+- **The stall is explained.** The alert stood at 20.5 hours behind for 290 s. The faster twin of each shard waited for its read window, with its first stage hours ahead, while its later stages went back and forth between the positions of two starved twins.
+  [A slow twin's cuts kept replacing the faster one's](bugs/a-slow-twin-took-the-later-stages-back-to-its-pace.md), so the slowest of eight twins set the pace. That fits the third and fourth runs, whose hosts starved a twin too. Saving, which we had blamed, was not it.
+  **The cure came after this run, and has not run at this size.**
+- **The backfill gained little.** Nine in ten were live after 435 s, where they took 474 and 476, and the tail was 201 s, where it was 213 and 247. With other hosts that shows no gain. A fact cost a twin's node 5.1 µs until the measuring began.
+  A node took in 47 MB/s, and 80 in the rehearsal. Its twin's thread appended rows for 65 to 75% of the time, in steps of up to a second, and handled messages for 10 to 34%. On one node the workers ran on 3.1 cores and queued for 2.7, while a fifth of the machine was idle.
+  Programs that were live fell over 2 s behind again and again meanwhile.
+- **The normal lane did not keep up at the peak, which is worse than in any earlier run.** The two faults left each of two shards with one twin, and the hosts took 50% and 37% from just those. The alert was still catching up beside them.
+  The build also shrank the window on a site's line for a node that stalls, which was mended afterwards. We cannot tell these causes apart, so **a regression is not ruled out.**
+- **The killed node** served 44 s after its start, was a full copy after 61, and `whole` after 89. That word now also means that no live program is behind there.
+- **The emptied node** copied 18 GB in 509 s from a starved partner, served after 327 s, and was a full copy after 544. It was not `whole` when we stopped.
+  It then sent six minutes of answers again. The alert, which must wait while any outbox is crowded, got 1% of the time there for a minute and a half. We infer that the outbox was that of the answers.
+- **Our intervention.** After about 820 s, before the measuring, we replaced the most starved machine. It was away for 50 s, so [a node with no room stood in](bugs/a-node-with-no-room-stood-in.md), and we moved the shard back.
+  The new machine copied 18 GB in 164 s and was a full copy after 227. Its host was nearly as bad, and it was never `whole`.
+- One program that came during the measuring got 422, since it would keep all scans for ever. Memory peaked at 81%.
+
 ## What stands in the way
 
 | target | obstacle | the measurement |
 | --- | --- | --- |
-| all live in 300 s | CPU for each row, above all for keys, and then single programs on one core | about 5 µs a fact at a node, which is over 300 s of all eight cores. The tail after the 90% is 213 s |
-| a p99 of 100 ms | One of 1,200 members stalls at more than one close in a hundred. A stall costs its length, or a change of the pair, which takes 285 ms at least | the slowest owner has not even begun the close after 424 ms at p99 |
-| the complete alert is live in 300 s | Probably the saving of its state, which is slow and holds it still | it stood still for 90 and 120 s on idle cores |
-| an emptied node is a full copy in 120 s | The copy takes about 100 s. Then a checkpoint needs every program at a pause, and one that is far behind does not pause | 2 programs were left after 169 s of saving |
-| half of the calm cores | The depots are two thirds of them, and [their profile is flat](a-calm-sites-cost-is-cold-code.md) | 30 ms a second for a site, against a floor of 3.5 |
+| all live in 300 s | A twin appends on one thread, in short parallel phases, and with 600 depots that thread also has their messages. [Larger batches gained nothing](larger-batches-of-keys-gain-nothing-in-a-fleet.md) | rows come at 47 MB/s with a fifth of the cores idle, and nine in ten are live after 435 s |
+| a tail of 30 s | [A stage has one core](the-stages-of-a-program-run-at-once.md), and stops whenever the twin's thread does other work than appending | 201 s. The last programs work for a tenth to a half of the time |
+| the complete alert is live in 300 s | It can only follow the rows, and then has the same tail. Its stall on a slow twin is mended, but unproved at this size | at its best it gained 2.5 hours a minute, and it had 21 to go when the rows were in |
+| a p99 of 100 ms | Stalls of the hosts, at the sites, the centre and the client. [A close without the owner](alternatives/a-close-without-the-owner.md) would weaken a promise, and not reach it | the slowest of 600 sites has sealed after 341 ms at p99 |
+| a killed node is whole in 45 s | Starting from its checkpoint, and then the work since | 43 s passed before its normal lane had started |
+| an emptied node is whole in 120 s | 21 GB come from one partner, which also carries the shard alone | 164 s and 509 s for 18 GB |
+| half of the calm cores | The depots are most of them, and [their profile is flat](a-calm-sites-cost-is-cold-code.md) | 30 ms a second for a site, against a floor of 3.5 |
 
 Three cures for the wait were weighed against these figures, and none was built.
 
@@ -211,4 +261,4 @@ Three cures for the wait were weighed against these figures, and none was built.
 | Commit the intent to close beforehand, and announce it without a sync | 30 to 70 ms at the median close. It leaves a p99 of over 420 | It breaks I2, and a successor would have to refuse punctual scans |
 | Wait longer for a silent partner when the spare is slow | up to 0.8 s for a short stall, at one site in seven | It costs as much for a long one |
 
-Only a close that the other two machines can make without the owner, and without the catalog, would hide a stalled owner. That is a new protocol for sites.
+Only a close that the other two machines can make without the owner, and without the catalog, would hide a stalled owner. [It was modelled and tried](alternatives/a-close-without-the-owner.md), and stays out.

@@ -4,6 +4,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Changes to programs and tables
 
+- [Rows that catch up at any age met what had expired](rows-that-catch-up-at-any-age-met-what-had-expired.md)
+- [`apply` gave up while an edit was planned](n64-apply-gave-up-while-an-edit-was-planned.md)
+- [N61: a write-off barred every edit, and a count of a state was refused](n61-a-write-off-and-a-count-of-a-state-were-refused.md)
+- [N61: a finished pickup that was due next year barred every change](n61-a-finished-pickup-barred-a-reader-of-a-reference.md)
+- [An upgraded state lost its first tuples](an-upgraded-state-lost-its-first-tuples.md)
+- [A table gave a group two totals, or left part of a window uncounted](a-table-gave-a-hidden-group-two-totals.md)
 - [Edits that could not be handed over passed in silence](w67-edits-that-could-not-be-handed-over.md)
 - [An edit gave rows that were long finished](w66-an-edit-gave-rows-that-were-long-finished.md)
 - [W60: expired answers came again after a change](w60-expired-answers-came-again-after-a-change.md)
@@ -89,6 +95,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Rules and plans
 
+- [One busy barcode held up every alert](n60-one-busy-barcode-held-up-every-alert.md)
 - [W62: a late read of a reference dropped true rows](w62-a-late-read-dropped-true-rows.md)
 - [W61: sums were short, beside a reference and after an upgrade](w61-sums-were-short.md)
 - [W57: a wait with no value was given a least length](w57-a-wait-with-no-value-was-given-a-least-length.md)
@@ -170,6 +177,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Depots, closes and lines
 
+- [Stuck clocks held a depot's closes without bound](stuck-clocks-held-the-closes-without-bound.md)
+- [N57: tally nodes that had only paused kept a rebooted site down](n57-paused-tally-nodes-kept-a-rebooted-site-down.md)
+- [N54: one window served every tally node, and took jitter for a queue](n54-one-window-served-every-node-and-took-jitter-for-a-queue.md)
+- [Facts expired while the office was lost](facts-expired-while-the-office-was-lost.md)
 - [W64: closes passed scans that were on their way, and one 429 held them for ever](w64-closes-passed-scans-that-were-on-their-way.md)
 - [W63: a snapshot was not one change](w63-a-snapshot-was-not-one-change.md)
 - [N63: a Python snapshot stopped a reference's readers](n63-a-python-snapshot-stopped-the-readers.md)
@@ -229,6 +240,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A row that waited at the gate was taken for late](a-row-at-the-gate-was-taken-for-late.md)
 
 ## Tally nodes and the catalog
+- [A node that lacked nothing copied every answer](n56-a-node-that-lacked-nothing-copied-every-answer.md)
+- [N55: one busy program stopped every checkpoint](n55-one-busy-program-stopped-every-checkpoint.md)
+- [N53: a returning node ran out of memory at every start](n53-a-returning-node-ran-out-of-memory.md)
+- [A slow twin took a program's later stages back to its own pace](a-slow-twin-took-the-later-stages-back-to-its-pace.md)
+- [A node with no room stood in, and its shard kept one copy](a-node-with-no-room-stood-in.md)
 - [`status` showed no backfill while rows were still being sent](status-showed-no-backfill-of-rows.md)
 
 - [N15: old nodes were sent what they cannot read](n15-old-nodes-were-sent-what-they-cannot-read.md): such changes wait for the upgrade, and a node that slept gets no news of them.
@@ -274,6 +290,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Disks, backups and upgrades
 
+- [N65: a purge filled the disks, and a full disk leaked the heap](n65-a-purge-filled-the-disks.md)
+- [A backfill's writes held up the log's sync](a-backfills-writes-held-up-the-logs-sync.md)
 - [Salvaged facts counted twice under a lateness](salvaged-facts-counted-twice-under-a-lateness.md)
 - [D39: `ingest` refused what `salvage` printed](d39-ingest-refused-what-salvage-printed.md)
 - [D39: a lost office never returned, and good backups were refused](d39-a-lost-office-never-returned.md)
@@ -422,6 +440,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Kafka, PostgreSQL and the clients
 
+- [M24: an append that was stored got 412](m24-a-stored-append-got-412.md)
+- [A reference's source read changes twice](a-references-source-read-changes-twice.md)
 - [Python's `ask` said that facts had expired, with no retention](pythons-ask-said-that-facts-had-expired.md)
 - [N58: a subscriber with short connections got the same answers for ever](n58-short-connections-got-the-same-answers.md)
 - [D38: an ordinary change feed could not keep a reference](d38-a-change-feed-could-not-keep-a-reference.md)
@@ -464,6 +484,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Checks and tests
 
+- [The simulator removed a program whose lane it was changing](the-simulator-removed-a-program-whose-lane-it-was-changing.md)
+- [M26: the benchmark's check of the complete alert spilled 50 GB](m26-the-check-of-the-complete-alert-spilled.md)
+- [A test of the console took a site's first pair for granted](a-test-of-the-console-took-the-first-pair-for-granted.md)
 - [A browser test raced the console's redirect](a-browser-test-raced-the-consoles-redirect.md)
 - [The simulator excused rows for tables that a program does not read](the-simulator-excused-rows-for-unread-tables.md)
 - [`why` judged by the next tick, and was refused for mixed columns (K35)](why-judged-by-the-next-tick.md)
