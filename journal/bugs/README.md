@@ -181,6 +181,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [N57: tally nodes that had only paused kept a rebooted site down](n57-paused-tally-nodes-kept-a-rebooted-site-down.md)
 - [N54: one window served every tally node, and took jitter for a queue](n54-one-window-served-every-node-and-took-jitter-for-a-queue.md)
 - [Facts expired while the office was lost](facts-expired-while-the-office-was-lost.md)
+- [A burst stopped a lone program for good](a-burst-stopped-a-lone-program-for-good.md): an empty pack moved on without a seal.
 - [W64: closes passed scans that were on their way, and one 429 held them for ever](w64-closes-passed-scans-that-were-on-their-way.md)
 - [W63: a snapshot was not one change](w63-a-snapshot-was-not-one-change.md)
 - [N63: a Python snapshot stopped a reference's readers](n63-a-python-snapshot-stopped-the-readers.md)

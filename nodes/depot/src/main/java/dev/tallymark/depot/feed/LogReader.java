@@ -178,6 +178,7 @@ final class LogReader implements Outlink.Cursor {
       more |= regroup();
       // A pack that had lost all its members has stopped short, and may have some again.
       more |= pack.size() > 0 && pack.position() < dispatcher.passed() && flow.hasRoom();
+      more |= isEmptyAndFarBehind();
     }
     fuel = parts.fuel(LIVE_WORK_A_TURN);
     sealer.rowsPassed(rows.fill(flow, writer, fuel, dispatcher.passed(), recent));
@@ -240,6 +241,10 @@ final class LogReader implements Outlink.Cursor {
 
   private void movePack(Outflow flow, FlowWriter writer) {
     refuel(pack.position());
+    if (isEmptyAndFarBehind()) {
+      // The twin starts a backfill only once a seal shows that the pack has left the programs.
+      sealer.strayPassed(true);
+    }
     if (pack.size() == 0) {
       pack.moveTo(dispatcher.passed());
     }
@@ -258,6 +263,12 @@ final class LogReader implements Outlink.Cursor {
       }
       pack.moveTo(position + 1);
     }
+  }
+
+  private boolean isEmptyAndFarBehind() {
+    return pack.size() == 0
+        && pack.strayCount() > 0
+        && pack.position() < Math.min(recent, dispatcher.passed());
   }
 
   /** Sends what the pack derives from one entry, and leaves behind whoever cannot pass it. */

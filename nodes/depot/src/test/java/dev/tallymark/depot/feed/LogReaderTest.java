@@ -89,6 +89,17 @@ class LogReaderTest {
     assertThat(claim.coverage().of(2).horizon()).isEqualTo(50);
   }
 
+  /** A twin starts a backfill only for a program that a seal puts before the usual place. */
+  @Test
+  void aLoneProgramThatStopsFarBehindIsSealedAsBehindThePack() {
+    reader = reader(1L);
+    fill(stop(1, 50));
+    DepotClaim claim = fill(Pace.FREE);
+    assertThat(claim.backfilling()).containsExactly(1L);
+    assertThat(claim.coverage().of(1).horizon()).isEqualTo(50);
+    assertThat(claim.coverage().usual().horizon()).isEqualTo(CLOSES);
+  }
+
   @Test
   void aStrayIsNotSentAgainWhatThePackHasHad() {
     fill(stop(2, Pace.HELD));
