@@ -195,6 +195,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A damaged file ends one twin, which then starts as after a crash](a-damaged-file-ends-one-twin.md)
 
 ## The depot
+- [A close without the owner](alternatives/a-close-without-the-owner.md), which stays out
 - [A paused member takes its place back from a slow spare at once](a-paused-member-takes-its-place-back-at-once.md)
 - [Closes wait for one account of the calls that are on their way](closes-wait-for-one-account-of-calls.md)
 - [The two quickest machines of a site are its pair](the-two-quickest-machines-are-the-pair.md)

@@ -484,6 +484,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A `_held` table came only with the first look](a-held-table-came-only-with-the-first-look.md)
 
 ## Checks and tests
+- [Seven mutants had lost their tests, and a merge's run saw one of them](seven-mutants-had-lost-their-tests.md)
 
 - [The simulator removed a program whose lane it was changing](the-simulator-removed-a-program-whose-lane-it-was-changing.md)
 - [M26: the benchmark's check of the complete alert spilled 50 GB](m26-the-check-of-the-complete-alert-spilled.md)

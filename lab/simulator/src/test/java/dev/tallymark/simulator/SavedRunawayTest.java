@@ -17,6 +17,17 @@ class SavedRunawayTest {
       out(w) :- tick(1ms, w), !{ scan{at: t}, bucket(t, 1ms) = w }.
       """;
 
+  /** The negation keeps it off the depots. */
+  private static final String COUNTS =
+      """
+      .decl n, out(x: number) .output out
+      n(0) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 1h }.
+      n(x + 1) :- n(x).
+      out(x) :- n(x), y = range(x, x + 1000), y % 2 = 2.
+      """;
+
+  private static final Quotas SMALL_WORK = new Quotas(200_000_000, 64 << 20, 40);
+
   /** It would otherwise go to the disk, where it could grow fourfold in each life. */
   @Test
   void aRestartDoesNotExplainItsState() {
@@ -34,6 +45,31 @@ class SavedRunawayTest {
     }
     assertThat(isStopped(fleet, runaway)).isTrue();
     assertThat(most).as("beyond what went there while it was restored").isLessThan(16 << 20);
+  }
+
+  @Test
+  void norDoesItForgiveItsWork() {
+    int undisturbed = secondsUntilStopped(Integer.MAX_VALUE);
+    assertThat(undisturbed).as("time for some checkpoints").isGreaterThan(100);
+    assertThat(secondsUntilStopped(undisturbed * 3 / 4)).isLessThan(undisturbed * 3 / 2);
+  }
+
+  private static int secondsUntilStopped(int restartAfter) {
+    var fleet = new ScriptedFleet(1, 1, 1, SMALL_WORK, _ -> 2L << 30);
+    Deployment runaway = fleet.deploy("runaway", COUNTS);
+    fleet.busyThreads.slowDown(500);
+    fleet.scan("P", "d000", 1, "arrive");
+    fleet.close(48 * ScriptedFleet.HOUR, "d000");
+    int seconds = 0;
+    for (; seconds < 3_000 && !isStopped(fleet, runaway); seconds++) {
+      if (seconds == restartAfter) {
+        restart(fleet);
+      }
+      // A twin that is given nothing new does not save.
+      fleet.close(48 * ScriptedFleet.HOUR + seconds + 1, "d000");
+      fleet.world.run(1_000);
+    }
+    return seconds;
   }
 
   /** On two shards it sends itself each tick, and those tuples must not pass for input. */
@@ -64,9 +100,13 @@ class SavedRunawayTest {
   }
 
   private static boolean isStopped(ScriptedFleet fleet, Deployment program) {
+    return !usageOf(fleet, program).stops().isEmpty();
+  }
+
+  private static Tally.Usage usageOf(ScriptedFleet fleet, Deployment program) {
     var usage = new ArrayList<Tally.Usage>();
     fleet.tally("t0").call(node -> node.usage(program, usage::add));
     fleet.world.runUntil(() -> !usage.isEmpty(), 30_000);
-    return !usage.getFirst().stops().isEmpty();
+    return usage.getFirst();
   }
 }

@@ -4,6 +4,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.EarlierFaults;
 import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.tally.replace.ReplaceOutcome;
@@ -300,6 +301,8 @@ public record RestartRequest(
               || !run.canBePlannedAgain()
               || tally.countsOtherwise(run)) {
             check.accept(Optional.empty());
+          } else if (!EarlierFaults.listsItsTuplesLate(run)) {
+            planner.plan(run, progress, check);
           } else {
             tally
                 .replacements()

@@ -230,10 +230,6 @@ public final class Replacements {
 
   /** See {@link EarlierFaults#owesItsFirstTuples}. Calls back once. */
   public void findWhetherItOwesTuples(Deployment run, long progress, Consumer<Boolean> done) {
-    if (!EarlierFaults.listsItsTuplesLate(run)) {
-      done.accept(false);
-      return;
-    }
     lookBackWorkers.map(
         List.of(context.genesis().atRevision(run.schemaRevision()).schema()),
         schema -> EarlierFaults.owesItsFirstTuples(run, schema, progress),
