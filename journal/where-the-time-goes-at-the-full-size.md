@@ -241,6 +241,11 @@ The alert was catching up throughout. While it was calm, the tally nodes used 16
   The new machine copied 18 GB in 164 s and was a full copy after 227. Its host was nearly as bad, and it was never `whole`.
 - One program that came during the measuring got 422, since it would keep all scans for ever. Memory peaked at 81%.
 
+## The sixth question for more machines
+
+Three cures came after the fifth run: for a slow twin's cuts, for the window of a node that stalls, and for unsynced bytes. A quarter of the fleet had shown neither the alert's stall nor the lag at the peak, so it cannot show that they are gone.
+**Does the complete alert become live now, and does the normal lane keep up at five times the rate while one tally node is killed and another emptied?** The fleet is the fifth run's.
+
 ## What stands in the way
 
 | target | obstacle | the measurement |
