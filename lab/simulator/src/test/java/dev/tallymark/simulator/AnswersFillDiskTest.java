@@ -106,6 +106,7 @@ class AnswersFillDiskTest {
   void theOtherTwinGoesOnWithItAndIsCopiedOnceThereIsRoom() {
     Deployment keeper = deploy("keeper", KEEPER, "eve");
     fleet.tally("t0").disk().setFreeBytes(8 << 20);
+    fleet.tally("t2").disk().setFreeBytes(8 << 20); // or it would take the twin
 
     scan(12);
     fleet.world.run(120_000);
@@ -188,6 +189,7 @@ class AnswersFillDiskTest {
     scan(12);
     fleet.world.run(30_000);
     fleet.tally("t0").disk().setFreeBytes(4 << 20);
+    fleet.tally("t2").disk().setFreeBytes(4 << 20); // or it would take the twin
     fleet.wipeAndStart("t0");
     fleet.tally("t0").disk().setFreeBytes(4 << 20);
     long[] written = {0};

@@ -148,7 +148,7 @@ class IsolationTest {
   @Test
   void whenOneTwinHasStoppedItEveryNodeSaysSoAndTheAnswersGoOn() {
     var uneven =
-        new ScriptedFleet(2, 3, 1, Quotas.DEFAULT, node -> node.equals("t0") ? 0 : 1 << 30);
+        new ScriptedFleet(2, 3, 1, Quotas.DEFAULT, node -> node.equals("t1") ? 1 << 30 : 0);
     Deployment missing = uneven.deploy("missing", example("missing"));
     uneven.scan("lost", "d000", 1, "arrive");
     uneven.close(25 * HOUR, "d000", "d001");

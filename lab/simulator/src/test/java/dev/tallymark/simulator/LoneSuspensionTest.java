@@ -30,6 +30,7 @@ class LoneSuspensionTest {
   @Test
   void noFactExpiresWhileOnlyOneTwinRunsAProgram() {
     starve("t0");
+    starve("t2");
     fleet.deploy("missing", example("missing"));
     ageAScanThatIsStillPending();
 

@@ -11,19 +11,35 @@ final class NoRoomPause {
   private long nextMillis = FIRST_MILLIS;
   private long until = Long.MIN_VALUE;
   private long tooLittleFreeBytes;
+  private boolean isWanting;
 
   /** A copy that began with so many bytes free has found them too few. */
   void begin(long now, long freeBytes) {
     until = now + nextMillis;
     nextMillis = Math.min(2 * nextMillis, LONGEST_MILLIS);
     tooLittleFreeBytes = freeBytes;
+    isWanting = true;
   }
 
   boolean lasts(long now, long freeBytes) {
-    return now < until && freeBytes - MORE_ROOM_BYTES < tooLittleFreeBytes;
+    return now < until && isTooLittle(freeBytes);
+  }
+
+  void tryAgain(long freeBytes) {
+    isWanting &= isTooLittle(freeBytes);
+  }
+
+  /** Whether the last copy had no room, and none has begun with more. */
+  boolean isWanting() {
+    return isWanting;
   }
 
   void copied() {
     nextMillis = FIRST_MILLIS;
+    isWanting = false;
+  }
+
+  private boolean isTooLittle(long freeBytes) {
+    return freeBytes - MORE_ROOM_BYTES < tooLittleFreeBytes;
   }
 }

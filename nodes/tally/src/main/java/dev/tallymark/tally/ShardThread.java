@@ -18,6 +18,7 @@ import dev.tallymark.tally.disclose.DisclosureLimits;
 import dev.tallymark.tally.twin.KnownPoints;
 import dev.tallymark.tally.twin.Lacks;
 import dev.tallymark.tally.twin.Twin;
+import dev.tallymark.tally.view.TwinCondition.Hindrance;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -214,6 +215,18 @@ final class ShardThread {
 
   boolean isOutOfRoom() {
     return slot instanceof TwinSlot place && place.wasOutOfRoom();
+  }
+
+  Hindrance hindrance() {
+    return slot instanceof TwinSlot place ? place.hindrance() : Hindrance.NONE;
+  }
+
+  long bytes() {
+    return slot instanceof TwinSlot place ? place.bytes() : 0;
+  }
+
+  boolean mayHoldACopy() {
+    return !(slot instanceof TwinSlot place) || place.holdsACopy();
   }
 
   Optional<String> awaitedCopy() {

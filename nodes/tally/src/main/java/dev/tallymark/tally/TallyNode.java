@@ -56,6 +56,7 @@ import dev.tallymark.tally.twin.Twin;
 import dev.tallymark.tally.view.Lookout;
 import dev.tallymark.tally.view.SiteReports;
 import dev.tallymark.tally.view.SiteTrouble;
+import dev.tallymark.tally.view.TwinCondition;
 import dev.tallymark.tally.view.TwinView;
 import dev.tallymark.tally.view.View;
 import java.util.ArrayList;
@@ -110,6 +111,8 @@ public final class TallyNode implements Tally {
   private final Witnesses witnesses;
   private final LostAdditions lostAdditions;
   private final Isolation isolation;
+  private final TwinConditions conditions;
+  private final TwinStandby standby;
 
   /** The version of the catalog that it must catch up with, once the catalog has been asked. */
   private OptionalLong versionAtStart = OptionalLong.empty();
@@ -226,11 +229,12 @@ public final class TallyNode implements Tally {
                     version -> version >= confirmedVersion),
             (own, lane) -> new AnswerCopier(own, catalog, answers.in(lane), restarts));
     hosted.start(catalog.current());
+    conditions = new TwinConditions(host, catalog, hosted, heapBytes);
     lookout = new Lookout(host, catalog, sites, new Here());
     resharder =
         new Resharder(host, genesis, catalog, answers, replacements, lookout, this::hasCaughtUp);
 
-    tellMissedShards();
+    tellTheOthers();
     var points = new SharedPoints(machine, catalog, knownPoints, sites::committedAsReportedSince);
     new LostSitesVoucher(
             host,
@@ -239,7 +243,7 @@ public final class TallyNode implements Tally {
             version ->
                 hosted.slots().values().stream().allMatch(shard -> shard.hasFollowed(version)))
         .start();
-    new TwinStandby(host, catalog, answers, sharesMachine);
+    standby = new TwinStandby(host, catalog, answers, conditions, sharesMachine);
     endPreviousRuns();
     hosted.tellTwins(catalog.current());
     resharder.follow(catalog.current());
@@ -467,11 +471,15 @@ public final class TallyNode implements Tally {
     var lags = new ArrayList<String>();
     for (PlacedShard shard : catalog.current().everyShard()) {
       for (Lane lane : shard.generation().lanes()) {
+        var place = new LaneShard(lane, shard.number());
         if (shard.twins().contains(host.name())) {
           answers
               .find(lane)
               .flatMap(found -> found.lagBehindOtherTwins(shard.number()))
-              .ifPresent(lag -> lags.add(new LaneShard(lane, shard.number()) + ": " + lag));
+              .ifPresent(lag -> lags.add(place + ": " + lag));
+        } else if (hosted.slot(place).filter(ShardThread::mayHoldACopy).isPresent()) {
+          lags.add(
+              place + ": it has moved to " + shard.keepers() + ", which are not both copies yet");
         }
       }
     }
@@ -528,7 +536,7 @@ public final class TallyNode implements Tally {
 
   @Override
   public Optional<String> warning() {
-    return shardWarning().or(isolation::warning);
+    return shardWarning().or(isolation::warning).or(standby::warning);
   }
 
   private Optional<String> shardWarning() {
@@ -540,9 +548,10 @@ public final class TallyNode implements Tally {
             .findFirst();
   }
 
-  private void tellMissedShards() {
+  private void tellTheOthers() {
     isolation.missed().forEach(lookout::tellMissed);
-    host.clock().after(TIMES.tellEveryMillis(), this::tellMissedShards);
+    lookout.tellConditions(conditions.refresh());
+    host.clock().after(TIMES.tellEveryMillis(), this::tellTheOthers);
   }
 
   @Override
@@ -838,6 +847,11 @@ public final class TallyNode implements Tally {
     @Override
     public void missedBy(String node, int shard) {
       isolation.missedBy(node, shard);
+    }
+
+    @Override
+    public void heard(String node, TwinCondition twin) {
+      conditions.heard(node, twin);
     }
 
     @Override

@@ -34,6 +34,7 @@ import dev.tallymark.tally.exchange.Verdict;
 import dev.tallymark.tally.twin.DiskRoom;
 import dev.tallymark.tally.twin.Lacks;
 import dev.tallymark.tally.twin.Twin;
+import dev.tallymark.tally.view.TwinCondition.Hindrance;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -92,6 +93,9 @@ final class TwinSlot {
 
   private volatile boolean wasGood;
   private volatile boolean wasOutOfRoom;
+  private volatile Hindrance hindrance = Hindrance.NONE;
+  private volatile long bytes;
+  private volatile boolean holdsACopy = true;
   private final AwaitedStep awaited;
   private volatile Optional<String> awaitedCopy = Optional.empty();
 
@@ -145,6 +149,21 @@ final class TwinSlot {
     return wasOutOfRoom;
   }
 
+  /** Likewise. */
+  Hindrance hindrance() {
+    return hindrance;
+  }
+
+  /** Likewise: about what a copy of it takes on a disk. */
+  long bytes() {
+    return bytes;
+  }
+
+  /** Likewise. It keeps the copy of a shard that has left until both new twins are good. */
+  boolean holdsACopy() {
+    return holdsACopy;
+  }
+
   /** What to do, while its checkpoint is of no use and no other has come. Any thread may ask. */
   Optional<String> awaitedCopy() {
     return awaitedCopy;
@@ -168,6 +187,7 @@ final class TwinSlot {
         look.within(0);
       }
     }
+    holdsACopy = isPlaced() || (holdsACopy && !store.isEmpty());
     look.within(isUnsettled() ? 0 : TIMES.lookMillis());
   }
 
@@ -271,11 +291,26 @@ final class TwinSlot {
       awaitedCopy = Optional.empty();
     }
     wasOutOfRoom = twin().filter(Twin::isOutOfRoom).isPresent();
+    bytes = StoredFile.bytesOf(store.savedFiles()) + twin().map(Twin::savedBytes).orElse(0L);
+    hindrance = findHindrance();
+    holdsACopy = isPlaced() || !store.isEmpty();
     greet();
     if (isPlaced() || !store.isEmpty() || !store.files().folder().list().isEmpty()) {
       long usual = twins().size() > 2 ? TIMES.movingLookMillis() : TIMES.lookMillis();
       look.within(lacksItsTwin() || isUnsettled() ? EAGER_MILLIS : usual);
     }
+  }
+
+  private Hindrance findHindrance() {
+    if (wasOutOfRoom || (lacksItsTwin() && noRoom.isWanting())) {
+      return Hindrance.DISK;
+    }
+    if (twin().map(Twin::suspendedAlone).orElse(List.of()).isEmpty()) {
+      return Hindrance.NONE;
+    }
+    return DiskRoom.isShort(freeBytes(), shard.lane().priority())
+        ? Hindrance.DISK
+        : Hindrance.MEMORY;
   }
 
   private String describeState() {
@@ -285,6 +320,7 @@ final class TwinSlot {
           "copying from %s, %d MiB so far".formatted(fetch.lender(), fetch.bytes() >> 20);
       case Damaged _ -> "a file is damaged";
       case Unreadable _ -> "this build cannot read its checkpoint";
+      case Searching _ when noRoom.isWanting() -> "the disk has no room for a copy";
       case Searching _, Unplaced _ -> "asking the other tally nodes for a copy";
     };
   }
@@ -512,6 +548,7 @@ final class TwinSlot {
     if (!(state instanceof Running) && noRoom.lasts(host.clock().steadyMillis(), freeBytes())) {
       return;
     }
+    noRoom.tryAgain(freeBytes());
     LOG.info("copying {} from {}", shard, lender);
     stop(new Searching());
     store.beginCopy();

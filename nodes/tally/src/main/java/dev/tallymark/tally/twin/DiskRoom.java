@@ -144,7 +144,11 @@ public final class DiskRoom {
 
   /** Whether outboxes must be trimmed now, before programs are suspended for their sake. */
   boolean isShort() {
-    return disk.freeDiskBytes() < 2 * reserveOf(priority);
+    return isShort(disk.freeDiskBytes(), priority);
+  }
+
+  public static boolean isShort(long freeBytes, Priority priority) {
+    return freeBytes < 2 * reserveOf(priority);
   }
 
   /** Whether the state could grow only a little more before its checkpoint had no room. */

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks every tally node and every twin how it is doing, for people to look at. It is idle until
+ * Asks every tally node and every twin how it is doing, for people to look at. It asks only when
  * somebody looks, asks no depot, and reports what it has when some do not reply.
  */
 public final class Lookout {
@@ -41,6 +41,8 @@ public final class Lookout {
 
     /** That node has not heard from the shard for a while. */
     void missedBy(String node, int shard);
+
+    void heard(String node, TwinCondition twin);
   }
 
   private enum Kind {
@@ -48,7 +50,8 @@ public final class Lookout {
     ASK_TWIN,
     NODE,
     TWIN,
-    MISSED
+    MISSED,
+    CONDITIONS
   }
 
   private record Round(long name, View view, List<Consumer<View>> askers) {}
@@ -95,9 +98,20 @@ public final class Lookout {
 
   /** Tells the other tally nodes that this one has not heard from the shard for a while. */
   public void tellMissed(int shard) {
+    tellOthers(message(0, Kind.MISSED).natural(shard));
+  }
+
+  /** Tells the other tally nodes how this one's twins are doing. */
+  public void tellConditions(List<TwinCondition> twins) {
+    if (!twins.isEmpty()) {
+      tellOthers(message(0, Kind.CONDITIONS).list(twins, TwinCondition::write));
+    }
+  }
+
+  private void tellOthers(Out message) {
     for (String node : catalog.current().tallies()) {
       if (!node.equals(host.name())) {
-        send(node, message(0, Kind.MISSED).natural(shard));
+        send(node, message);
       }
     }
   }
@@ -169,6 +183,7 @@ public final class Lookout {
             });
       }
       case MISSED -> here.missedBy(from, below(Generation.MOST_SHARDS, in));
+      case CONDITIONS -> in.list(TwinCondition::read).forEach(twin -> here.heard(from, twin));
       case TWIN ->
           note(
               name,
@@ -208,7 +223,7 @@ public final class Lookout {
     round.askers.forEach(asker -> asker.accept(round.view));
   }
 
-  private static int below(int limit, In in) {
+  static int below(int limit, In in) {
     int number = in.index();
     if (number >= limit) {
       throw new In.Malformed("a number is out of range");

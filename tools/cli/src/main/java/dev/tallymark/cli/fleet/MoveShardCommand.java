@@ -53,7 +53,11 @@ public final class MoveShardCommand extends FleetCommand {
       now = placement(admin.call("GET", "/v1/tallies", "", "the move"));
     }
     if (!now.path("twins").equals(Json.tree(twins))) {
-      throw new BadConfig("Shard " + shard + " has been placed otherwise meanwhile: " + now);
+      throw new BadConfig(
+          "Shard "
+              + shard
+              + " has been placed otherwise meanwhile, as it is if a new twin is silent or has no room: "
+              + now);
     }
     if (now.path("leaving").isEmpty()) {
       System.out.printf("Shard %d runs on %s.%n", shard, twins);

@@ -12,12 +12,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Has a running fleet make rounds of {@link ShardMoves}, each after the last has ended. */
-record ShardMover(Admin admin) {
+final class ShardMover {
   private static final Duration LOOK = Duration.ofMillis(500);
 
   /** A node that has just taken a twin says for a while that it is catching up. */
@@ -25,6 +26,18 @@ record ShardMover(Admin admin) {
 
   private static final int LOOKS_A_NOTE = 60;
   private static final int LOOKS_A_RELEASE = 20;
+
+  private final Admin admin;
+
+  /** The last round's moves. */
+  private Map<Integer, List<String>> asked = Map.of();
+
+  /** The nodes from which the fleet has taken a twin away again, as for lack of room. */
+  private final Set<String> unfit = new TreeSet<>();
+
+  ShardMover(Admin admin) {
+    this.admin = admin;
+  }
 
   /** Moves apart the twins that share a host, and names those that no node can take. */
   void separate() throws IOException, InterruptedException {
@@ -85,7 +98,7 @@ record ShardMover(Admin admin) {
         throw new BadConfig(
             "No other tally node can take a shard of "
                 + node
-                + ": it must serve, and be on another host than that shard's other twin.");
+                + ": it must serve, have room, and be on another host than that shard's other twin.");
       }
     }
   }
@@ -155,6 +168,7 @@ record ShardMover(Admin admin) {
 
   private boolean begin(SortedMap<Integer, List<String>> moves)
       throws IOException, InterruptedException {
+    asked = moves;
     for (var move : moves.entrySet()) {
       System.out.printf("Shard %d is moving to %s.%n", move.getKey(), move.getValue());
       admin.call(
@@ -212,11 +226,17 @@ record ShardMover(Admin admin) {
 
   private ShardMoves choosing(List<List<String>> shards) throws IOException, InterruptedException {
     FleetConfig config = admin.dir().config();
-
+    for (int shard = 0; shard < shards.size(); shard++) {
+      asked.getOrDefault(shard, List.of()).stream()
+          .filter(Predicate.not(shards.get(shard)::contains))
+          .forEach(unfit::add);
+    }
     var takers = new TreeSet<String>();
     for (String node : config.tallies()) {
-
-      if (serves(config.process(node))) {
+      if (unfit.contains(node)) {
+        System.err.println(
+            node + " could not take a twin, so it is given no other. Its log says why.");
+      } else if (serves(config.process(node))) {
         takers.add(node);
       } else {
         System.err.println(node + " does not serve, so it is given no twin.");

@@ -55,7 +55,10 @@ public final class WavesCommand extends RemoteCommand {
     return waves.reversed();
   }
 
-  /** No wave has two voters, or two twins of a shard. */
+  /**
+   * The first wave has no two voters, and no two twins of a shard. While it is down any node may
+   * stand in for any twin, so each later wave is one node.
+   */
   private static List<List<String>> tallyWaves(JsonNode view) {
     List<String> nodes = view.path("tallies").valueStream().map(WavesCommand::node).toList();
     var apart =
@@ -72,11 +75,7 @@ public final class WavesCommand extends RemoteCommand {
     for (String node : nodes) {
       List<String> others =
           apart.stream().filter(set -> set.contains(node)).flatMap(List::stream).toList();
-      int place = 0;
-      while (!Collections.disjoint(waveAt(waves, place), others)) {
-        place++;
-      }
-      waves.get(place).add(node);
+      waveAt(waves, Collections.disjoint(waveAt(waves, 0), others) ? 0 : waves.size()).add(node);
     }
     return waves;
   }

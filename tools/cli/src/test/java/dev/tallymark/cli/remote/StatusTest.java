@@ -49,7 +49,7 @@ class StatusTest {
       assertThat(
               InProcess.run("waves", "--url", nodes.start(StatusTest::mixed), "--token", "t")
                   .exits(0))
-          .contains("c0\nb0 b1 b2\na0 a1 a2\nt0 t4\nt1 t3\nt2\n");
+          .contains("c0\nb0 b1 b2\na0 a1 a2\nt0 t4\nt1\nt2\nt3\n");
     }
   }
 
