@@ -16,7 +16,7 @@ Three things followed.
 - **A blank must differ from every constant.** With a blank of 0, a reader of `y = 0` would take every row whose `y` had been left out. So the blank is the first value that no filter compares the column with.
   A row that is not a reader's own then fails one of that reader's tests, by its true value or by its blank.
 - **Columns follow a filter's equalities, not its `since`.** A reader that has moved between arrangements can still see rows from before its floor, and those must not hold blanks.
-  So a row that one program needs has the columns of every program whose constants it meets, also if it is older than their look-backs.
+  So a row that one program needs has the columns of every program whose constants it meets, also if it is older than their look-backs. That became [X26](x26-a-fact-left-with-a-column-that-nobody-needed.md), and is no longer so.
 - **Unions with blanks in some rows are not merged.** Rows have no names, so two partial copies of one fact cannot be made one.
 
 ## Why no test saw it

@@ -1,16 +1,22 @@
-# X26: a fact leaves with a column that nobody needs of it (open)
+# X26: a fact left with a column that nobody needed of it
 
 **Found by** an independent, model-written test of what the project's own records admit.
 
-**How it shows.** One program reads routes from hour 199 on, and another reads all scans but no route. A scan of hour 90 lies in a tally node's files with its route.
+**How it showed.** One program reads routes from hour 199 on, and another reads all scans but no route. A scan of hour 90 lay in a tally node's files with its route.
 
-**Cause.** An arrangement has one first clock for all its columns. `ArrangementChoice.widen` gives a new one the columns of all the readers of the same rows, from the earliest of their times. `FilterSet` merges two filters in the same way, and `Filter.reading` drops the time.
+**Cause.** An arrangement had one first clock for all its columns. `ArrangementChoice.widen` gave a new one the columns of all the readers of the same rows, from the earliest of their times. `FilterSet` merged two filters in the same way, and `Filter.reading` dropped the time.
+The same mistake had two more forms. A new reader's column was fetched for the whole look-back of the others. And an old reader's column was fetched again for facts that it had long done with.
 
-**Two fixes were worked out on paper, and neither was built.**
+**Fix.** A row has the values of the filters that its fact passes, by their clocks too. `FilterSet` keeps a filter for each clock at which the values grow, and `floorFor` takes a table in place of its equalities, so the choice, the moves and the copies cannot ask about rows alone.
+A reader that is to move asks for its values from its present floor. When a reader goes, the others' values are cut back to their own first clocks.
 
-| fix | what stood in the way |
+| also | why |
 | --- | --- |
-| no sharing where the reader with more columns begins later | It must hold for programs that are deployed together too. Those differ in look-backs and in columns, so each would get an arrangement and a backfill of its own |
-| a first clock for each column | This is the right one. But `floorFor` says from when an arrangement has a table's *rows*, and the choice, the moves, the copies and the narrowing all go by it. Each must ask about the columns too. If one does not, a reader takes a blank for a value, and a leak becomes a wrong answer |
+| A table's searches begin at its floor after a move or a restart | Only then can rows with blanks in its columns come into view. No test showed a search that reaches them, since a floor means that no such row is of use. It is the same as if they had been dropped |
+| Each reader that is restored from formats 10 adds its own filter | Those formats left a filter out if one filter had its rows and another, later one its values. Read by today's rule, that would have given it blanks: a wrong answer at the upgrade |
 
-**Test.** `ValuesThatNobodyNeedsTest`, marked as a known bug.
+We did not keep readers apart whose columns begin at different times. Programs that are deployed together differ in both, so each would have had an arrangement and a backfill of its own.
+
+**Tests.** `ValuesThatNobodyNeedsTest`, four in `UnionOfFiltersTest`, and `SupplyTest.aReaderFromFormats10…`, with four mutants.
+
+**Cost.** A new program that reads a column further back than any other does now needs a backfill, even if the rows are there for others. A depot tests a fact's clock for each column that begins later than the order.

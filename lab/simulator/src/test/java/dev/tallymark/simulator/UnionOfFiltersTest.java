@@ -174,7 +174,6 @@ class UnionOfFiltersTest {
   }
 
   @Test
-  @KnownBug("a row from before the only reader of routes")
   void aRowLacksTheColumnsOfReadersThatBeginLater() {
     deploy("later", WITH_ROUTE.formatted("status: \"a\""), 200 * HOUR);
     Deployment removed = deploy("removed", WITH_ROUTE.formatted("status: \"a\""), 0);
@@ -188,6 +187,46 @@ class UnionOfFiltersTest {
         .contains("new")
         .as("a row from before the only reader of routes")
         .doesNotContain("r");
+  }
+
+  @Test
+  void theBlanksBeforeAColumnsFirstReaderAreNeverTakenForValues() {
+    String routes = WITH_ROUTE.replace(", %1$s", "");
+    deploy("later", routes, 60 * HOUR);
+    deploy("plain", LAST.replace(", %1$s", ""), 0);
+
+    Deployment older = deploy("older", routes, 0);
+    closeAll();
+
+    assertThat(fleet.answers("t0", older)).hasSize(HOURS).allMatch(row -> row.contains("r"));
+  }
+
+  @Test
+  void aNewColumnIsNotFetchedForTheLongerLookBackOfOthers() {
+    deploy("plain", LAST.replace(", %1$s", ""), 0);
+    sent.clear();
+
+    Deployment later = deploy("later", WITH_ROUTE.replace(", %1$s", ""), 61 * HOUR);
+    closeAll();
+
+    assertThat(routesSent()).isEqualTo(HOURS - 60);
+    assertThat(fleet.answers("t0", later)).hasSize(HOURS - 60).allMatch(row -> row.contains("r"));
+  }
+
+  @Test
+  void norAnOldOneForFactsThatItsReaderHasDoneWith() {
+    String routes = WITH_ROUTE.replace(", %1$s", "").replace("100h", "30h");
+    Deployment elder = deploy("elder", routes, 0);
+    sent.clear();
+
+    Deployment plain = deploy("plain", LAST.replace(", %1$s", ""), 0);
+    assertThat(routesSent()).isEqualTo(30);
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).start());
+    closeAll();
+
+    assertThat(fleet.answers("t0", elder)).hasSize(HOURS).allMatch(row -> row.contains("r"));
+    assertThat(fleet.answers("t0", plain)).hasSize(HOURS);
   }
 
   @Test
@@ -319,6 +358,10 @@ class UnionOfFiltersTest {
   /** Each live entry of these logs has one fact. */
   private Stream<Object> parcelsSent() {
     return rowsSent().map(rows -> Values.decode(rows.rows()).getFirst());
+  }
+
+  private long routesSent() {
+    return rowsSent().flatMap(rows -> Values.decode(rows.rows()).stream()).filter("r"::equals).count();
   }
 
   /** To one of the twins. */

@@ -18,7 +18,6 @@ class ValuesThatNobodyNeedsTest {
   private final OfficeFleet fleet = new OfficeFleet(1, 3, 2, 1).withOffice();
 
   @Test
-  @KnownBug("the nodes that have the customer")
   void aFactLeavesWithoutAColumnWhoseOnlyReaderBeginsLater() {
     fleet.deploy(
         "later", LAST.formatted("c", ", customer: c"), StartPoint.at(200_000), LocalWork.ON_SHARDS);

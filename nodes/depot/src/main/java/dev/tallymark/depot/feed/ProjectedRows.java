@@ -32,7 +32,7 @@ final class ProjectedRows {
           out = new Out();
           rows[shard] = out;
         }
-        projection.write(outgoing, out);
+        projection.write(outgoing, clock, out);
 
         counts[shard]++;
       }

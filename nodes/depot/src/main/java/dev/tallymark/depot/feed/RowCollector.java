@@ -36,7 +36,7 @@ final class RowCollector implements Selector.Collector {
     int shard = projection.shardOf(fact, open.length);
     Out out = open[shard];
     int before = out.size();
-    projection.write(fact, out);
+    projection.write(fact, clock, out);
     counts[shard]++;
     int after = out.size();
     if (after >= BLOCK_BYTES) {

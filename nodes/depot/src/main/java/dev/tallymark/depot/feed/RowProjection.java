@@ -72,7 +72,7 @@ final class RowProjection implements Selector {
     boolean isAlwaysRead(int position) {
       Predicate<Filter> reads = filter -> !filter.unread().contains(position);
       return filters.stream().allMatch(reads)
-          || filters.stream().filter(filter -> filter.equalities().isEmpty()).anyMatch(reads);
+          || filters.stream().filter(Filter::passesEveryFact).anyMatch(reads);
     }
 
     /** Writes the value only for the facts of which some filter reads it (I1). */
@@ -81,13 +81,13 @@ final class RowProjection implements Selector {
         return value;
       }
       RowMatcher readers = RowMatcher.ofFacts(Filter.reading(position, filters));
-      return (fact, out) -> (fact.stored().passes(readers, 0) ? value : blank).write(fact, out);
+      return (fact, clock, out) -> (fact.stored().passes(readers, clock) ? value : blank).write(fact, clock, out);
     }
   }
 
   /** Writes one value of a row, or several that lie side by side in the fact. */
   private interface Writer {
-    void write(OutgoingFact fact, Out out);
+    void write(OutgoingFact fact, long clock, Out out);
   }
 
   private final Description description;
@@ -113,7 +113,7 @@ final class RowProjection implements Selector {
     guard = commonGuard(spec.stream(), description.filters);
     matcher =
         description.filters.stream()
-                .anyMatch(one -> one.equalities().isEmpty() && one.since() == Time.NEVER)
+                .anyMatch(Filter::passesEveryFact)
             ? null
             : RowMatcher.ofFacts(description.filters);
     writers = writersOf(description, columns).toArray(Writer[]::new);
@@ -145,8 +145,8 @@ final class RowProjection implements Selector {
     for (int at = 0; at < spec.columns().size(); at++) {
       int column = spec.columns().get(at);
       if (isBlinded(all.get(column))) {
-        Writer token = (fact, out) -> fact.writeToken(column, out);
-        writers.add(description.ifRead(at, token, OutgoingFact::writeBlankToken));
+        Writer token = (fact, _, out) -> fact.writeToken(column, out);
+        writers.add(description.ifRead(at, token, (fact, _, out) -> fact.writeBlankToken(out)));
       } else if (!description.isAlwaysRead(at)) {
         writers.add(
             description.ifRead(at, copy(column, column + 1), constant(description.blanks.get(at))));
@@ -165,20 +165,20 @@ final class RowProjection implements Selector {
       var test = new FlagTest(flag);
       Writer verdict =
           all.get(flag.column()).role() == Column.Role.OWNER
-              ? (fact, out) -> Values.writeNumber(out, fact.identity().placeWithin(flag.length()))
-              : (fact, out) -> Values.writeNumber(out, fact.stored().passes(test) ? 1 : 0);
+              ? (fact, _, out) -> Values.writeNumber(out, fact.identity().placeWithin(flag.length()))
+              : (fact, _, out) -> Values.writeNumber(out, fact.stored().passes(test) ? 1 : 0);
       writers.add(description.ifRead(spec.columns().size() + i, verdict, constant(0L)));
     }
     return writers;
   }
 
   private static Writer copy(int first, int end) {
-    return (fact, out) -> fact.stored().copy(first, end, out);
+    return (fact, _, out) -> fact.stored().copy(first, end, out);
   }
 
   private static Writer constant(Object value) {
     byte[] encoded = Values.encode(List.of(value));
-    return (_, out) -> out.raw(encoded);
+    return (_, _, out) -> out.raw(encoded);
   }
 
   int stream() {
@@ -217,9 +217,9 @@ final class RowProjection implements Selector {
     return isKeyBlinded ? fact.shardByToken(key, shards) : fact.stored().shardBy(key, shards);
   }
 
-  void write(OutgoingFact fact, Out out) {
+  void write(OutgoingFact fact, long clock, Out out) {
     for (Writer writer : writers) {
-      writer.write(fact, out);
+      writer.write(fact, clock, out);
     }
   }
 }

@@ -222,7 +222,7 @@ class FittingTest {
           if (fact.stream == spec.stream()
               && projection.selects(outgoing.open(FactBatch.of(List.of(fact.values)), 0), 0)) {
             var row = new Out();
-            projection.write(outgoing, row);
+            projection.write(outgoing, 0, row);
             rows.add(new Sent(send, Values.decode(row.toBytes())));
           }
         }

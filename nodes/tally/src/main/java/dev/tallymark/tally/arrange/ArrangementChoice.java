@@ -1,4 +1,6 @@
 package dev.tallymark.tally.arrange;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.RetentionLag;
@@ -52,18 +54,18 @@ final class ArrangementChoice {
   }
 
   /**
-   * @param siblings all the arranged tables of its program
+   * @param siblings the other tables of its program that have the same rows
    * @param earliestKept the depots are sure to have the facts from this time on
    * @param firstRead it reads a reference as of no earlier time
    */
   SharedArrangement choose(
-      ArrangedRead read, Demand own, List<TableRows> siblings, long earliestKept, long firstRead) {
+      ArrangedRead read, Demand own, Stream<Demand> siblings, long earliestKept, long firstRead) {
     List<SharedArrangement> kin =
         StreamKey.group(store.all()).getOrDefault(StreamKey.of(read.spec()), List.of());
     List<SharedArrangement> unpurged =
         kin.stream().filter(one -> one.firstRead <= firstRead).toList();
     SharedArrangement chosen =
-        existing(unpurged, read, own.filterIn(read.spec()))
+        existing(unpurged, read, own)
             .orElseGet(() -> widen(kin, read, own, siblings, earliestKept));
     // Only one that has yet to be ordered can have been too late.
     chosen.firstRead = Math.min(chosen.firstRead, firstRead);
@@ -72,13 +74,14 @@ final class ArrangementChoice {
 
   /** One that has caught up is best, since the reader is then live at once. */
   private Optional<SharedArrangement> existing(
-      List<SharedArrangement> kin, ArrangedRead read, Filter filter) {
+      List<SharedArrangement> kin, ArrangedRead read, Demand own) {
+    Filter filter = own.filterIn(read.spec());
     long since = filter.since();
     Set<Long> behind = new HashSet<>(intake.backfilling());
     kin.stream().filter(this::hasOnlyFallenBehind).forEach(one -> behind.remove(one.id));
     return kin.stream()
         .filter(one -> one.suits(read, filter.equalities()))
-        .filter(one -> one.floorFor(filter.equalities()) <= since)
+        .filter(one -> one.floorFor(own.table()) <= since)
         .filter(one -> !one.mayHaveLostRowsFrom(since))
         .filter(one -> !one.supply.isAside || read.windowMillis() <= one.windowMillis)
         .filter(
@@ -115,7 +118,7 @@ final class ArrangementChoice {
       List<SharedArrangement> kin,
       ArrangedRead read,
       Demand own,
-      List<TableRows> siblings,
+      Stream<Demand> siblings,
       long earliestKept) {
     Filter filter = own.filterIn(read.spec());
     long patience = patienceFor(filter.since());
@@ -131,12 +134,12 @@ final class ArrangementChoice {
             .orElse(null);
     boolean isAside =
         (open == null || open.supply.isAside)
-            && kin.stream().anyMatch(elder -> shouldStay(elder, read, filter));
+            && kin.stream().anyMatch(elder -> shouldStay(elder, read, own.table()));
     List<SharedArrangement> replaced = isAside ? List.of() : kin;
     long since = Math.min(filter.since(), eldersSince(replaced, filter, earliestKept));
-    List<Demand> demands = new ArrayList<>();
-    tablesOfSameRows(own.table(), siblings, replaced)
-        .forEach(one -> demands.add(new Demand(one, since)));
+    List<Demand> demands = new ArrayList<>(List.of(own));
+    siblings.forEach(demands::add);
+    demands.addAll(demandsOfSameRows(own.table(), replaced, since));
     SharedArrangement chosen =
         open != null && demands.stream().map(Demand::spec).allMatch(open.spec()::covers)
             ? open
@@ -168,16 +171,16 @@ final class ArrangementChoice {
    * Whether an arrangement of the same rows should keep its readers. Either the new table lacks
    * only older rows, and can move there before its backfill ends, or no second copy would fit.
    */
-  private boolean shouldStay(SharedArrangement elder, ArrangedRead read, Filter filter) {
-    if (elder.supply.mayGrow() || elder.supply.isAside || !elder.hasExactly(filter.equalities())) {
+  private boolean shouldStay(SharedArrangement elder, ArrangedRead read, TableRows table) {
+    if (elder.supply.mayGrow() || elder.supply.isAside || !elder.hasExactly(table.equalities())) {
       return false;
     }
     long window = read.windowMillis();
     return !store.hasRoomForCopyOf(elder)
         || (window != RetentionLag.UNBOUNDED
             && window <= elder.windowMillis
-            && elder.supply.covers(read.spec(), filter.equalities())
-            && elder.floorFor(filter.equalities())
+            && elder.supply.covers(read.spec(), table.equalities())
+            && elder.floorFor(table)
                 <= Saturating.subtract(intake.present(), window - 1));
   }
 
@@ -219,17 +222,19 @@ final class ArrangementChoice {
   }
 
   /**
-   * Its own comes first. With their values, the other readers of the same rows can move to it. No
-   * others count (I1).
+   * With their values, the other readers of the same rows can move to it. No others count, and none
+   * for a row that is too old for it (I1).
    */
-  private static Stream<TableRows> tablesOfSameRows(
-      TableRows own, List<TableRows> siblings, List<SharedArrangement> kin) {
-    Stream<TableRows> others =
-        kin.stream().flatMap(one -> one.readers.stream()).map(one -> one.table);
-    return Stream.of(Stream.of(own), siblings.stream(), others)
-        .flatMap(tables -> tables)
-        .filter(own::hasSameRows)
-        .distinct();
+  private static Collection<Demand> demandsOfSameRows(
+      TableRows own, List<SharedArrangement> kin, long since) {
+    var firstClocks = new LinkedHashMap<TableRows, Long>();
+    kin.stream()
+        .flatMap(one -> one.readers.stream())
+        .filter(reader -> own.hasSameRows(reader.table))
+        .forEach(reader -> firstClocks.merge(reader.table, reader.floorForMoving(), Math::min));
+    return firstClocks.entrySet().stream()
+        .map(first -> new Demand(first.getKey(), Math.max(since, first.getValue())))
+        .toList();
   }
 
   /** Those of the narrow tables that still lack their past, and could read a whole arrangement. */
@@ -256,7 +261,8 @@ final class ArrangementChoice {
         .filter(elder -> elder.hasExactly(filter.equalities()))
         .filter(elder -> patienceFor(filter.since()) > 0 || patienceFor(elder.floor) == 0)
         .filter(elder -> isNearEnough(elder.oldestClock(), filter.since(), intake.present()))
-        .mapToLong(elder -> Math.max(elder.floorFor(filter.equalities()), earliestKept))
+        .mapToLong(elder -> Math.max(elder.floor, elder.supply.filters().since(filter.equalities())))
+        .map(floor -> Math.max(floor, earliestKept))
         .min()
         .orElse(Time.FOR_EVER);
   }

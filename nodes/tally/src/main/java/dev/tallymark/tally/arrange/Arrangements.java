@@ -183,6 +183,9 @@ public final class Arrangements {
               ? store.get(requireNonNull(savedChoices.get(name)))
               : choose(planned, read, table);
       requireNonNull(one).widenFor(read, table.equalities());
+      if (restoring && one.supply.hasEarlierValues) {
+        one.supply.claimEarlierValues(table);
+      }
       chosen.put(read.relation(), one);
     }
     readersChanged = true;
@@ -490,21 +493,30 @@ public final class Arrangements {
 
   private SharedArrangement choose(Planned planned, ArrangedRead read, TableRows own) {
     Schema schema = planned.genesis().schema();
-    var siblings = new ArrayList<TableRows>();
-    for (Stage stage : planned.plan().stages()) {
-      for (Table table : stage.tables()) {
-        table
-            .arranged()
-            .ifPresent(
-                spec -> siblings.add(TableRows.of(schema, stage, table.relation().name(), spec)));
-      }
-    }
+    Stream<Demand> siblings =
+        planned.plan().stages().stream().flatMap(stage -> othersOfSameRows(planned, stage, own));
     return choice.choose(
         read,
         new Demand(own, read.since(schema, planned.program().since())),
         siblings,
         schema.isReference(read.spec().stream()) ? earliestRead : earliestKept,
         schema.isReference(read.spec().stream()) ? planned.program().firstRead() : Time.FOR_EVER);
+  }
+
+  private static Stream<Demand> othersOfSameRows(Planned planned, Stage stage, TableRows own) {
+    Schema schema = planned.genesis().schema();
+    if (stage.tables().stream()
+        .flatMap(table -> table.arranged().stream())
+        .noneMatch(spec -> spec.hasSameRows(own.spec()) && !spec.equals(own.spec()))) {
+      return Stream.empty(); // Working out the reads of a stage takes long.
+    }
+    return planned.reads(stage).stream()
+        .map(
+            read ->
+                new Demand(
+                    TableRows.of(schema, stage, read.relation(), read.spec()),
+                    read.since(schema, planned.program().since())))
+        .filter(other -> own.hasSameRows(other.table()));
   }
 
   private void chooseSuccessors() {

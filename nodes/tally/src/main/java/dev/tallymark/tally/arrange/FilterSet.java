@@ -1,4 +1,5 @@
 package dev.tallymark.tally.arrange;
+import java.util.OptionalLong;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class FilterSet {
   private static final class Node {
     final Map<Equality, Node> narrower = new HashMap<>(0);
-    @Nullable Filter filter;
+
+    /** Each begins later than the one before, and reads its values and further ones. */
+    List<Filter> filters = List.of();
   }
 
   private final Node root = new Node();
@@ -37,7 +40,6 @@ final class FilterSet {
     return set;
   }
 
-  /** Filters with the same equalities become one. */
   void add(Filter filter) {
     if (includes(filter)) {
       return;
@@ -46,16 +48,33 @@ final class FilterSet {
     for (Equality test : filter.equalities()) {
       node = node.narrower.computeIfAbsent(test, _ -> new Node());
     }
-    if (node.filter instanceof Filter known) {
-      node.filter =
-          new Filter(
-              filter.equalities(),
-              Math.min(filter.since(), known.since()),
-              filter.unread().stream().filter(known.unread()::contains).toList());
-    } else {
+    if (node.filters.isEmpty()) {
       nodes.add(node);
-      node.filter = filter;
     }
+    var all = new ArrayList<>(node.filters);
+    all.add(filter);
+    node.filters = stepsOf(all, filter.equalities());
+  }
+
+  /** What these filters give a fact that meets the equalities, at each clock where that grows. */
+  private static List<Filter> stepsOf(List<Filter> filters, List<Equality> equalities) {
+    var steps = new ArrayList<Filter>(1);
+    filters.sort(Comparator.comparingLong(Filter::since));
+    for (Filter next : filters) {
+      List<Integer> unread = next.unread();
+      if (!steps.isEmpty()) {
+        Filter last = steps.getLast();
+        if (unread.containsAll(last.unread())) {
+          continue;
+        }
+        unread = unread.stream().filter(last.unread()::contains).toList();
+        if (last.since() == next.since()) {
+          steps.removeLast();
+        }
+      }
+      steps.add(new Filter(equalities, next.since(), unread));
+    }
+    return steps;
   }
 
   /** Whether it has all the rows and values that the filter has. */
@@ -64,12 +83,22 @@ final class FilterSet {
   }
 
   private static boolean include(List<Filter> broader, Filter filter) {
-    if (broader.stream().noneMatch(other -> other.since() <= filter.since())) {
-      return false;
+    OptionalLong since = since(broader, filter);
+    return since.isPresent() && since.getAsLong() <= filter.since();
+  }
+
+  /** From this clock on, it has the filter's rows with all the values that the filter reads. */
+  long sinceWithValuesOf(Filter filter) {
+    return since(including(filter.equalities()), filter).orElse(Time.FOR_EVER);
+  }
+
+  private static OptionalLong since(List<Filter> broader, Filter filter) {
+    for (Filter step : stepsOf(broader, filter.equalities())) {
+      if (filter.unread().containsAll(step.unread())) {
+        return OptionalLong.of(step.since());
+      }
     }
-    var blank = new ArrayList<>(broader.getFirst().unread());
-    broader.forEach(other -> blank.retainAll(other.unread()));
-    return filter.unread().containsAll(blank);
+    return OptionalLong.empty();
   }
 
   /** From this clock on, it passes every fact that meets the equalities. */
@@ -90,9 +119,10 @@ final class FilterSet {
 
   /** Whether it passes every fact from some time on. */
   boolean isWhole() {
-    return root.filter != null;
+    return !root.filters.isEmpty();
   }
 
+  /** How many different lists of equalities it has. */
   int size() {
     return nodes.size();
   }
@@ -100,7 +130,7 @@ final class FilterSet {
   /** Without those that others include. */
   List<Filter> filters() {
     return nodes.stream()
-        .map(node -> requireNonNull(node.filter))
+        .flatMap(node -> node.filters.stream())
         .filter(
             one -> {
               List<Filter> others = including(one.equalities());
@@ -117,9 +147,7 @@ final class FilterSet {
   }
 
   private static void collect(Node node, List<Equality> equalities, int from, List<Filter> found) {
-    if (node.filter != null) {
-      found.add(node.filter);
-    }
+    found.addAll(node.filters);
     for (int i = from; i < equalities.size() && !node.narrower.isEmpty(); i++) {
       if (node.narrower.get(equalities.get(i)) instanceof Node next) {
         collect(next, equalities, i + 1, found);

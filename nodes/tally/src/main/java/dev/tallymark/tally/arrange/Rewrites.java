@@ -173,7 +173,7 @@ final class Rewrites {
   private Optional<RowCopy> merge(List<SharedArrangement> settled) {
     var byKind = new LinkedHashMap<Kind, List<SharedArrangement>>();
     settled.stream()
-        .filter(one -> !one.supply.filters().isWhole() && one.supply.isUniform())
+        .filter(one -> !one.supply.filters().isWhole() && one.supply.isUniform(one.floor))
         .sorted(Comparator.comparingLong(Rewrites::weight))
         .forEach(
             one ->

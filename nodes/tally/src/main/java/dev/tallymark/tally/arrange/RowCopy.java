@@ -107,7 +107,7 @@ final class RowCopy {
     boolean merges = readers.stream().map(reader -> reader.current).distinct().count() > 1;
     var filters = new LinkedHashMap<SharedArrangement, List<Filter>>();
     for (ArrangementReader reader : readers) {
-      long since = reader.current.floorFor(reader.equalities);
+      long since = reader.current.floorFor(reader.table);
       filters
           .computeIfAbsent(reader.current, _ -> new ArrayList<>())
           .add(

@@ -13,6 +13,7 @@ final class SavedSupplies {
   private static final int UNREAD_THROUGH = 2;
   private static final int SELECTION = 3;
   private static final int ASIDE = 4;
+  private static final int VALUES_FOLLOW_CLOCKS = 5;
 
   private SavedSupplies() {}
 
@@ -23,6 +24,7 @@ final class SavedSupplies {
             new TaggedFields()
                 .put(SELECTION, one.supply.selection(), RowSelection::write)
                 .put(ASIDE, one.supply.isAside, (aside, to) -> to.flag(aside))
+                .put(VALUES_FOLLOW_CLOCKS, true, (follow, to) -> to.flag(follow))
                 .put(UNREAD_THROUGH, one.supply.unreadThrough, (clock, to) -> to.signed(clock))
                 .write(o.natural(one.id)));
   }
@@ -41,6 +43,7 @@ final class SavedSupplies {
                     .or(() -> fields.get(FORMAT_5_SELECTION, RowSelection::readFormat5))
                     .orElseThrow(() -> new In.Malformed("an arrangement has no filters")));
         one.supply.isAside = fields.get(ASIDE, In::flag).orElse(false);
+        one.supply.hasEarlierValues = !fields.get(VALUES_FOLLOW_CLOCKS, In::flag).orElse(false);
         one.supply.noteUnread(fields.get(UNREAD_THROUGH, In::signed).orElse(Time.NEVER), nowMillis);
       }
     }

@@ -135,9 +135,9 @@ final class SharedArrangement {
     return supply.filters().size() == 1 || supply.filters().isWhole();
   }
 
-  /** From this clock on it has the rows that meet the equalities. */
-  long floorFor(List<RowSelection.Equality> equalities) {
-    return Math.max(floor, supply.filters().since(equalities));
+  /** From this clock on it has the rows of a table that it covers. Earlier ones may have blanks. */
+  long floorFor(TableRows table) {
+    return Math.max(floor, supply.since(table));
   }
 
   /**

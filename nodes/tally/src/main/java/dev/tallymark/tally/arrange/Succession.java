@@ -89,9 +89,9 @@ final class Succession {
     for (List<SharedArrangement> kin : StreamKey.group(all).values()) {
       for (SharedArrangement one : kin) {
         List<ArrangementReader> own = requireNonNull(users.get(one));
-        Stream<TableRows> tables = own.stream().map(reader -> reader.table);
+        Stream<Demand> demands = own.stream().map(reader -> new Demand(reader.table, reader.input.since()));
         RowSelection before = one.supply.selection();
-        if (!own.isEmpty() && !except.contains(one) && one.supply.narrowTo(tables)) {
+        if (!own.isEmpty() && !except.contains(one) && one.supply.narrowTo(demands, one.floor)) {
           if (!one.supply.includes(before, one.floor)) {
             one.supply.noteUnread(one.rows.greatestClock(), now);
           }

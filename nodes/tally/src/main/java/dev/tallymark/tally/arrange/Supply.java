@@ -41,6 +41,9 @@ final class Supply {
   /** Whether all its readers can move to other arrangements as soon as those have caught up. */
   boolean isSuperseded;
 
+  /** Whether it was restored from a checkpoint of formats 10 or earlier. */
+  boolean hasEarlierValues;
+
   /** By the steady clock, when it first held something that nobody reads. */
   OptionalLong narrowedAt = OptionalLong.empty();
 
@@ -84,15 +87,27 @@ final class Supply {
     selection = null;
   }
 
-  /** Keeps only the rows and values of these tables, and says whether that is less. */
-  boolean narrowTo(Stream<TableRows> tables) {
-    var needed =
-        new Supply(
-            spec,
-            tables
-                .distinct()
-                .map(table -> new Demand(table, filters.since(table.equalities())))
-                .toList());
+  /** From this clock on it has the table's rows, with all their values. */
+  long since(TableRows table) {
+    return filters.sinceWithValuesOf(new Demand(table, Time.NEVER).filterIn(spec));
+  }
+
+  /**
+   * Up to formats 10, a row had the values of every filter whose equalities it met, whatever its
+   * clock. Each table that is restored from such a checkpoint says here that it relies on that.
+   */
+  void claimEarlierValues(TableRows table) {
+    filters.add(new Demand(table, filters.since(table.equalities())).filterIn(spec));
+    selection = null;
+  }
+
+  /**
+   * Keeps only the rows and values that are demanded, and says whether that is less.
+   *
+   * @param floor nothing earlier is ordered anyway
+   */
+  boolean narrowTo(Stream<Demand> demands, long floor) {
+    var needed = new Supply(spec, demands.distinct().map(one -> partOf(one, floor)).toList());
     if (needed.includes(selection(), Time.NEVER)) {
       return false;
     }
@@ -102,10 +117,15 @@ final class Supply {
     return true;
   }
 
+  private Demand partOf(Demand demand, long floor) {
+    long since = since(demand.table());
+    return demand.since() > Math.max(since, floor) ? demand : new Demand(demand.table(), since);
+  }
+
   /** Whether it has all the rows and values that the selection has from this clock on. */
   boolean includes(RowSelection other, long floor) {
     return other.filters().stream()
-        .map(one -> new Filter(one.equalities(), Math.max(floor, one.since()), one.unread()))
+        .map(one -> one.from(floor))
         .allMatch(filters::includes);
   }
 
@@ -145,9 +165,14 @@ final class Supply {
                 .toList()));
   }
 
-  /** Whether all its filters read the same values. */
-  boolean isUniform() {
-    return selection().filters().stream().map(Filter::unread).distinct().count() == 1;
+  /** Whether all its rows from this clock on have the same values. */
+  boolean isUniform(long floor) {
+    List<Filter> kept = selection().filters().stream().map(one -> one.from(floor)).toList();
+    return readAlike(kept) || readAlike(FilterSet.of(kept).filters());
+  }
+
+  private static boolean readAlike(List<Filter> filters) {
+    return filters.stream().map(Filter::unread).distinct().count() == 1;
   }
 
   /** The columns and flags that some filter reads, with no guards. */

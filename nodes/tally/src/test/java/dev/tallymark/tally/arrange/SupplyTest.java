@@ -383,6 +383,24 @@ class SupplyTest {
         .containsExactly(before);
   }
 
+  /** Those formats saved no filter for it, since the other two gave it its rows and values. */
+  @Test
+  void aReaderFromFormats10KeepsTheValuesThatItHadByALaterFilter() throws IOException {
+    long reader = add(", x: v", 24, 60 * HOUR);
+    add("", 24, 10 * HOUR);
+    pass(5_000);
+    arrangements.beginCheckpoint();
+    Arrangements restored = newArrangements();
+    restored.restore(new In(arrangements.save()));
+    restored.all().forEach(one -> one.supply.hasEarlierValues = true);
+
+    start(restored, new Deployment(reader, "p", LAST.formatted(", x: v", 24), 10 * HOUR), true);
+
+    assertThat(restored.intake().wanted())
+        .flatExtracting(wanted -> wanted.selection().filters())
+        .containsExactly(new RowSelection.Filter(List.of(), 10 * HOUR));
+  }
+
   private Arrangements newArrangements() {
     return new Arrangements(
         host,
@@ -393,7 +411,11 @@ class SupplyTest {
   }
 
   private long add(String constants, int hours, long since) throws IOException {
-    var program = new Deployment(++programs, "p", LAST.formatted(constants, hours), since);
+    start(arrangements, new Deployment(++programs, "p", LAST.formatted(constants, hours), since), false);
+    return programs;
+  }
+
+  private static void start(Arrangements arrangements, Deployment program, boolean restoring) throws IOException {
     var _ =
         arrangements.engine(
             Planned.of(program, SmallFleet.genesis(SCHEMA, 1, 0, 1, 1)),
@@ -405,8 +427,7 @@ class SupplyTest {
               }
             },
             setup -> Optional.of(Engines.create(setup, (_, _) -> {})),
-            false);
-    return programs;
+            restoring);
   }
 
   private List<Object> storedValues() {

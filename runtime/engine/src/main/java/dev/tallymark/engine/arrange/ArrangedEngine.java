@@ -199,6 +199,7 @@ public final class ArrangedEngine implements Engine {
   }
 
   private void open() {
+    inputs.forEach(input -> input.table().searchFrom(input.floor()));
     history.reopen(inputs);
     inputs.forEach(ArrangedInput::open);
   }

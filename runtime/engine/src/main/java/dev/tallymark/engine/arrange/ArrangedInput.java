@@ -106,6 +106,11 @@ public abstract sealed class ArrangedInput permits SiftedInput, CountedInput, Re
     return read;
   }
 
+  /** This table never had a use for a row with an earlier clock. */
+  public final long since() {
+    return table.since();
+  }
+
   /** This table will never again use a row with an earlier clock. */
   public abstract long floor();
 

@@ -45,6 +45,7 @@ final class ArrangedTable implements RowSource {
   private final List<Consumer<byte[]>> searchListeners = new ArrayList<>(0);
   private final FoundRows foundRows = new FoundRows();
   private final FoundKeys foundKeys;
+  private long searchedFrom;
   private long droppedRows;
   private long purges;
 
@@ -78,6 +79,7 @@ final class ArrangedTable implements RowSource {
     this.foundKeys = foundKeys;
     this.spec = spec;
     this.since = since;
+    searchedFrom = since;
     isReference = schema.isReference(spec.stream());
     this.arrangement = arrangement;
     keyColumn = spec.keyIndex();
@@ -118,6 +120,14 @@ final class ArrangedTable implements RowSource {
 
   long since() {
     return since;
+  }
+
+  /**
+   * A row before its floor may have blanks in this view's columns, if it was sent for others. Only
+   * a move or a restart brings such rows into view.
+   */
+  void searchFrom(long floor) {
+    searchedFrom = floor;
   }
 
   /**
@@ -380,7 +390,7 @@ final class ArrangedTable implements RowSource {
       }
       searches++;
       key = wanted;
-      from = Math.max(earliest, since);
+      from = Math.max(earliest, searchedFrom);
       through = latest;
       firstPosition = arrangement.firstPositionOf(from);
       position = found.lastRow();

@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
  * What an arrangement's readers need of its stream, which is all that may leave a depot for it
  * (I1).
  *
- * <p>A fact gives one row if it passes any filter. That row has the values of the filters whose
- * equalities the fact meets, and blanks in place of the others.
+ * <p>A fact gives one row if it passes any filter. That row has the values of the filters that
+ * the fact passes, and blanks in place of the others.
  */
 public record RowSelection(List<Filter> filters) {
   /**
@@ -87,12 +87,18 @@ public record RowSelection(List<Filter> filters) {
       return unread.stream().boxed().toList();
     }
 
-    /** Those that read the value at a position. They pass facts of any clock. */
+    /** Those that read the value at a position. */
     public static List<Filter> reading(int position, Collection<Filter> filters) {
-      return filters.stream()
-          .filter(filter -> !filter.unread.contains(position))
-          .map(filter -> new Filter(filter.equalities, Time.NEVER))
-          .toList();
+      return filters.stream().filter(filter -> !filter.unread.contains(position)).toList();
+    }
+
+    /** The same, but for the facts before this clock. */
+    public Filter from(long clock) {
+      return new Filter(equalities, Math.max(since, clock), unread);
+    }
+
+    public boolean passesEveryFact() {
+      return equalities.isEmpty() && since == Time.NEVER;
     }
 
     private void write(Out out) {
