@@ -110,6 +110,36 @@ class UnclearSumsTest {
     assertThat(stored(fees.replace("sale{", "scan{at: t}, sale{"))).isEqualTo(Sums.Stored.UNCLEAR);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "9 < sum m : { sale{shop: d, pence: m}, scan{shop: d, at: v}, v < 5 }",
+        "9.0 < mean m : { sale{shop: d, pence: m}, scan{shop: d, route: v}, v != \"a\" }",
+        "9 < sum m : { sale{item: i, pence: m}, early(i, _, v, _), v < 5 }",
+        "9 < sum m : { early(_i, d, t, m), scan(d, \"r\", \"p\", \"s\", v), t < v }"
+      })
+  void aSumThatCountsARowForEachMatchIsWarned(String body) {
+    assertThat(check(body).diagnostics())
+        .singleElement()
+        .satisfies(found -> assertThat(found.message()).contains("once for each `v`"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "9 < sum m : { sale{shop: d, pence: m}, scan{shop: d, at: _v}, _v < 5 }",
+        "9 < sum m : { sale{shop: d, at: t, pence: m}, scan{shop: d, at: v}, v = t + 1 }",
+        "9 < sum m : { sale{shop: d, pence: m}, region(d, v), v != g }",
+        "9 < sum u - t : { sale{shop: d, at: t}, scan{shop: d, at: u} }",
+        "9 < sum m : { sale{item: i, at: t, pence: m}, fee{item: i, kind: \"k\", pence: v} @ t, v > 0 }",
+        "9 < sum m : { sale{shop: d, pence: m}, scan{shop: d, at: v}, v = max u : scan{shop: d, at: u} }",
+        "9 < sum m : { sale{shop: d, pence: m}, scan{shop: d, at: v}, !{ scan{shop: d, at: u}, u > v } }",
+        "9 < sum m : { sale{item: i, at: t, pence: m}, on(i) @ t }. .state on(i: symbol) +on(i) @ t :- sale{item: i, at: t}"
+      })
+  void oneWithASingleMatchOrThatAsksForEachIsNot(String body) {
+    assertThat(check(body).diagnostics()).isEmpty();
+  }
+
   private static Sums.Stored stored(String body) {
     return Language.storedSums(
         Language.schema(new Source("schema.dl", SCHEMA)).orElseThrow(),

@@ -23,7 +23,6 @@ class LikelySlipsTest {
           .orElseThrow();
 
   @Test
-  @KnownBug("a warning")
   void aSumThatCountsASaleOnceForEachPromotionGetsAWarning() {
     assertWarns(
         """
@@ -34,7 +33,6 @@ class LikelySlipsTest {
   }
 
   @Test
-  @KnownBug("a warning")
   void soDoesAWordThatLacksItsQuotesTwice() {
     assertWarns(
         """

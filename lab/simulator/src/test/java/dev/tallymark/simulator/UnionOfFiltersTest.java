@@ -361,7 +361,10 @@ class UnionOfFiltersTest {
   }
 
   private long routesSent() {
-    return rowsSent().flatMap(rows -> Values.decode(rows.rows()).stream()).filter("r"::equals).count();
+    return rowsSent()
+        .flatMap(rows -> Values.decode(rows.rows()).stream())
+        .filter("r"::equals)
+        .count();
   }
 
   /** To one of the twins. */

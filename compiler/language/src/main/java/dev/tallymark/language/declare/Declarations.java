@@ -48,6 +48,10 @@ public final class Declarations {
     return sorts.primitives();
   }
 
+  public Schema schema() {
+    return schema;
+  }
+
   /** A program's own, after the schema's. */
   public static Declarations ofProgram(Schema schema, Tree tree, Findings findings) {
     var declarations = new Declarations(tree, schema, findings);

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 public final class Clauses {
   private final Declarations declarations;
   private final Findings findings;
+  private final RepeatedWords repeatedWords;
   private final Budget budget = new Budget();
   private final Set<String> statesWithDeletes;
   private final Map<String, Relation> relations = new LinkedHashMap<>();
@@ -28,6 +29,7 @@ public final class Clauses {
   private Clauses(List<Statement.Clause> clauses, Declarations declarations, Findings findings) {
     this.declarations = declarations;
     this.findings = findings;
+    repeatedWords = new RepeatedWords(declarations.schema());
     statesWithDeletes =
         clauses.stream()
             .flatMap(clause -> clause.heads().stream())
@@ -63,7 +65,7 @@ public final class Clauses {
     }
     findings
         .attempt(() -> addRules(clause))
-        .ifPresent(drafts -> LoneVariables.check(clause, drafts, findings));
+        .ifPresent(drafts -> LoneVariables.check(clause, drafts, repeatedWords, findings));
   }
 
   /** Gives the drafts that the rules were made from. */

@@ -127,6 +127,11 @@ final class SumRows {
         : givers;
   }
 
+  /** The atoms of streams and derived relations whose rows it is meant to add up. */
+  List<Atom> changingGivers() {
+    return atoms.stream().filter(is(Kind.STREAM, Kind.DERIVED)).filter(this::givesValue).toList();
+  }
+
   private List<Atom> givers() {
     return atoms.stream().filter(is(Kind.STREAM, Kind.KEYS)).filter(this::givesValue).toList();
   }
@@ -162,7 +167,7 @@ final class SumRows {
     };
   }
 
-  private static Stream<Variable> variables(Term term) {
+  static Stream<Variable> variables(Term term) {
     return switch (term) {
       case Variable variable -> Stream.of(variable);
       case Term.Call call -> call.arguments().stream().flatMap(SumRows::variables);

@@ -75,6 +75,10 @@ public final class Sums {
   public static Program overEveryFact(Program program, Findings findings) {
     var sums = new Sums(program);
     sums.doubts(Diagnostic::warning).forEach(findings::add);
+    program.rules().stream()
+        .flatMap(rule -> sums(rule.body()))
+        .flatMap(sum -> RepeatedFacts.warningOf(sum, sums.rowsOf(sum), sums::kindOf).stream())
+        .forEach(findings::add);
     List<Rule> rules =
         program.rules().stream()
             .map(rule -> new Rule(rule.head(), sums.widened(rule.body()), rule.span()))

@@ -81,7 +81,8 @@ final class RowProjection implements Selector {
         return value;
       }
       RowMatcher readers = RowMatcher.ofFacts(Filter.reading(position, filters));
-      return (fact, clock, out) -> (fact.stored().passes(readers, clock) ? value : blank).write(fact, clock, out);
+      return (fact, clock, out) ->
+          (fact.stored().passes(readers, clock) ? value : blank).write(fact, clock, out);
     }
   }
 
@@ -112,8 +113,7 @@ final class RowProjection implements Selector {
     isKeyBlinded = isBlinded(columns.get(key));
     guard = commonGuard(spec.stream(), description.filters);
     matcher =
-        description.filters.stream()
-                .anyMatch(Filter::passesEveryFact)
+        description.filters.stream().anyMatch(Filter::passesEveryFact)
             ? null
             : RowMatcher.ofFacts(description.filters);
     writers = writersOf(description, columns).toArray(Writer[]::new);
@@ -165,7 +165,8 @@ final class RowProjection implements Selector {
       var test = new FlagTest(flag);
       Writer verdict =
           all.get(flag.column()).role() == Column.Role.OWNER
-              ? (fact, _, out) -> Values.writeNumber(out, fact.identity().placeWithin(flag.length()))
+              ? (fact, _, out) ->
+                  Values.writeNumber(out, fact.identity().placeWithin(flag.length()))
               : (fact, _, out) -> Values.writeNumber(out, fact.stored().passes(test) ? 1 : 0);
       writers.add(description.ifRead(spec.columns().size() + i, verdict, constant(0L)));
     }

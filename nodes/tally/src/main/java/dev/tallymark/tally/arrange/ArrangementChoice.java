@@ -1,6 +1,4 @@
 package dev.tallymark.tally.arrange;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.arrange.RetentionLag;
@@ -10,8 +8,10 @@ import dev.tallymark.node.link.RowSelection.Filter;
 import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -180,8 +180,7 @@ final class ArrangementChoice {
         || (window != RetentionLag.UNBOUNDED
             && window <= elder.windowMillis
             && elder.supply.covers(read.spec(), table.equalities())
-            && elder.floorFor(table)
-                <= Saturating.subtract(intake.present(), window - 1));
+            && elder.floorFor(table) <= Saturating.subtract(intake.present(), window - 1));
   }
 
   /** It has room for the values of these tables, and takes the place of the open one. */
@@ -261,7 +260,8 @@ final class ArrangementChoice {
         .filter(elder -> elder.hasExactly(filter.equalities()))
         .filter(elder -> patienceFor(filter.since()) > 0 || patienceFor(elder.floor) == 0)
         .filter(elder -> isNearEnough(elder.oldestClock(), filter.since(), intake.present()))
-        .mapToLong(elder -> Math.max(elder.floor, elder.supply.filters().since(filter.equalities())))
+        .mapToLong(
+            elder -> Math.max(elder.floor, elder.supply.filters().since(filter.equalities())))
         .map(floor -> Math.max(floor, earliestKept))
         .min()
         .orElse(Time.FOR_EVER);

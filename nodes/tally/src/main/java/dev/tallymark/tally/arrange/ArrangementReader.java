@@ -100,7 +100,9 @@ final class ArrangementReader {
     }
   }
 
-  /** Whether the other arrangement will have the oldest rows and values that this table still needs. */
+  /**
+   * Whether the other arrangement will have the oldest rows and values that this table still needs.
+   */
   boolean beginsInTime(SharedArrangement other) {
     return other.floorFor(table) <= floorForMoving() && other.firstRead <= firstRead();
   }

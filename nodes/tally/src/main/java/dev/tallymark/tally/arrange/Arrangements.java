@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.arrange.ArrangedRead;
 import dev.tallymark.analyzer.plan.Stage;
-import dev.tallymark.analyzer.plan.Table;
 import dev.tallymark.engine.Engine;
 import dev.tallymark.engine.arrange.ArrangedEngine;
 import dev.tallymark.engine.arrange.ArrangedInput;

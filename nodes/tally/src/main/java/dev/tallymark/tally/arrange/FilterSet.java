@@ -1,7 +1,4 @@
 package dev.tallymark.tally.arrange;
-import java.util.OptionalLong;
-
-import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.node.link.RowSelection.Equality;
 import dev.tallymark.node.link.RowSelection.Filter;
@@ -13,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
 
 /**
  * The union of many filters. It is a trie, so that those which include a table's rows are found

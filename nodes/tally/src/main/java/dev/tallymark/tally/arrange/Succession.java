@@ -89,7 +89,8 @@ final class Succession {
     for (List<SharedArrangement> kin : StreamKey.group(all).values()) {
       for (SharedArrangement one : kin) {
         List<ArrangementReader> own = requireNonNull(users.get(one));
-        Stream<Demand> demands = own.stream().map(reader -> new Demand(reader.table, reader.input.since()));
+        Stream<Demand> demands =
+            own.stream().map(reader -> new Demand(reader.table, reader.input.since()));
         RowSelection before = one.supply.selection();
         if (!own.isEmpty() && !except.contains(one) && one.supply.narrowTo(demands, one.floor)) {
           if (!one.supply.includes(before, one.floor)) {

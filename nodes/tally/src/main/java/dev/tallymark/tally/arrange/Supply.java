@@ -124,9 +124,7 @@ final class Supply {
 
   /** Whether it has all the rows and values that the selection has from this clock on. */
   boolean includes(RowSelection other, long floor) {
-    return other.filters().stream()
-        .map(one -> one.from(floor))
-        .allMatch(filters::includes);
+    return other.filters().stream().map(one -> one.from(floor)).allMatch(filters::includes);
   }
 
   /** Rows up to this clock may be, or may hold, what nobody reads. */

@@ -411,11 +411,15 @@ class SupplyTest {
   }
 
   private long add(String constants, int hours, long since) throws IOException {
-    start(arrangements, new Deployment(++programs, "p", LAST.formatted(constants, hours), since), false);
+    start(
+        arrangements,
+        new Deployment(++programs, "p", LAST.formatted(constants, hours), since),
+        false);
     return programs;
   }
 
-  private static void start(Arrangements arrangements, Deployment program, boolean restoring) throws IOException {
+  private static void start(Arrangements arrangements, Deployment program, boolean restoring)
+      throws IOException {
     var _ =
         arrangements.engine(
             Planned.of(program, SmallFleet.genesis(SCHEMA, 1, 0, 1, 1)),

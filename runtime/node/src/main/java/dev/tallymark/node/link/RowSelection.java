@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
  * What an arrangement's readers need of its stream, which is all that may leave a depot for it
  * (I1).
  *
- * <p>A fact gives one row if it passes any filter. That row has the values of the filters that
- * the fact passes, and blanks in place of the others.
+ * <p>A fact gives one row if it passes any filter. That row has the values of the filters that the
+ * fact passes, and blanks in place of the others.
  */
 public record RowSelection(List<Filter> filters) {
   /**
