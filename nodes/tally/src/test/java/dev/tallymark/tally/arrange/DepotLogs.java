@@ -104,6 +104,7 @@ final class DepotLogs {
     long clock = (long) row.get(spec.clockIndex(genesis.schema()));
     List<RowSelection.Filter> met =
         wanted.selection().filters().stream()
+            .filter(filter -> clock >= Math.max(filter.since(), wanted.since()))
             .filter(
                 filter ->
                     filter.equalities().stream()
@@ -113,8 +114,7 @@ final class DepotLogs {
     IntStream.range(0, row.size())
         .filter(at -> met.stream().allMatch(filter -> filter.unread().contains(at)))
         .forEach(at -> row.set(at, blanks.get(at)));
-    boolean passes = met.stream().anyMatch(one -> clock >= Math.max(one.since(), wanted.since()));
-    return passes ? Optional.of(Values.encode(row)) : Optional.empty();
+    return met.isEmpty() ? Optional.empty() : Optional.of(Values.encode(row));
   }
 
   private List<List<List<Sent>>> derive(Engine.Setup setup) {
