@@ -30,11 +30,9 @@ New seeds and chains showed these. None gives a false row or loses one.
 | what happens | how to see it |
 | --- | --- |
 | A row that follows from tables alone bears another version at one node than at the others. Probably the time of day lets a later version's copy in before the earlier one's has come | seed 7000540 |
-| A row catches up that no version was waiting on. One has a threshold that always holds, and the other a nested count | seed 55084, and 1039 with `-Dtallymark.replacing=100` |
-| A row on a tick catches up from just before the old look-back, which the planner takes from the ranges of a table's columns | `ChangesAgainstEachAloneTest#listsTimetablesAndWindows`, seed 8100081 |
-| Just after a write-off, an edit gets 422 until the progress has passed the lost facts, and the reply calls them expired | seed 10000539, and perhaps 10770060 |
+| A row that a suspended version gave past its progress reaches a joining node only by the catch-up, and so bears the next version there | seed 1530057 |
+| After a write-off, an edit of windows that divide their times gets 422, since the catch-up finds no bound to its look-back | seed 10770060 |
 | An answer on a tick waits for more than its need. It is not traced | seed 1064 with `-Dtallymark.replacing=100` |
-| A table soon after a program's start gives a row from before the start, if another rule of that output still waits on the same fact | `FinishedRowsTest.aRuleThatDoesNotWait…` |
 
 ## For whoever fixes them
 

@@ -117,7 +117,12 @@ public final class Changes {
                             .map(rules -> new CatchUpRules.Past(rules, one.from(), one.until())))
                 .toList();
     var version = new VersionRules(next, run.scope().tables());
-    return Analyzer.analyze(ScopedProgram.of(next, run), layout)
+    List<Forerunner> finished =
+        run.scope().forerunners().stream()
+            .map(one -> one.until() == run.start() ? one.withAllItHadFinished() : one)
+            .toList();
+    var guarded = new StartPoint(run.start(), run.since(), run.scope().after(finished));
+    return Analyzer.analyze(ScopedProgram.of(next, guarded), layout)
         .then(
             own ->
                 stillWaiting(earlier, version, run, tables)
@@ -157,7 +162,8 @@ public final class Changes {
     var found = new ArrayList<Forerunner>();
     for (VersionRules.Ended old : earlier) {
       if (found.size() < MOST_FORERUNNERS
-          && Forerunners.of(old, next, tables).orElse(null) instanceof Forerunner one) {
+          && Forerunners.of(old, next, tables, layout.awaitsBounds()).orElse(null)
+              instanceof Forerunner one) {
         if (old.until() < firstFactOfChange(next, at, tables)) {
           break;
         }

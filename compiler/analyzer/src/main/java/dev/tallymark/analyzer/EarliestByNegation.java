@@ -21,7 +21,7 @@ import java.util.Set;
  * the same as a scan at {@code m} before which there is none, and that is final once the depots
  * have closed up to the scan that was found.
  */
-final class EarliestByNegation {
+public final class EarliestByNegation {
   private EarliestByNegation() {}
 
   /** The program with each minimum that no close can settle written in that way. */
@@ -85,7 +85,8 @@ final class EarliestByNegation {
     return new Variable(own.name() + "#found", own.type());
   }
 
-  static Literal.Negation noneBelow(Literal.Aggregate least, Term limit) {
+  /** Holds if the minimum has no member below the limit. */
+  public static Literal.Negation noneBelow(Literal.Aggregate least, Term limit) {
     var outer = new LinkedHashSet<>(least.outer());
     outer.addAll(Variables.of(limit));
     var body = new ArrayList<>(least.body());

@@ -37,6 +37,19 @@ public record Threshold(Literal.Aggregate aggregate, List<Test> tests) {
     return of(aggregate, rule, Optional.of(columns.within(rule.body())));
   }
 
+  /** Whether it holds with no member, as {@code count >= 0} does, so that nobody waits for one. */
+  public boolean alwaysHolds() {
+    return aggregate.fold() == Literal.Fold.COUNT
+        && !tests.isEmpty()
+        && tests.stream()
+            .allMatch(
+                test ->
+                    Linear.isInteger(test.limit.type())
+                        && Linear.of(test.limit).isConstant()
+                        && Linear.of(test.limit).constant()
+                            < (test.operator == Operator.GREATER ? 0 : 1));
+  }
+
   /** Whether the aggregate would be a threshold if no arithmetic could overflow. */
   static boolean ifNothingOverflows(Literal.Aggregate aggregate, Rule rule) {
     return of(aggregate, rule, Optional.empty()).isPresent();

@@ -23,6 +23,11 @@ class ChangesAgainstEachAloneTest {
   }
 
   @Test
+  void aRowOfTwoTimesThatTheOldVersionWouldNotJoinCatchesUp() {
+    ChangeChecker.rowsOf(EverydayChanges.of(5_301_786));
+  }
+
+  @Test
   void everydayChangesWhileFactsExpire() {
     ChangeChecker.run(
         123, seed -> Optional.of(EverydayChanges.whileFactsExpire(seed)), "told of expiry");

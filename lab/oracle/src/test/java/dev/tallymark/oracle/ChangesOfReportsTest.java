@@ -16,6 +16,11 @@ class ChangesOfReportsTest {
   }
 
   @Test
+  void howeverItComesByItsWindow() {
+    ChangeChecker.run(20, seed -> Optional.of(ReportChanges.withRoundaboutGroups(seed)), "changes");
+  }
+
+  @Test
   void alsoIfTheLatenessHasShrunkSince() {
     ChangeChecker.rowsOf(ReportChanges.withNoKey(55));
   }

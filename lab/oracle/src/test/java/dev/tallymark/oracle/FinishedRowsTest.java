@@ -41,6 +41,41 @@ class FinishedRowsTest {
   }
 
   @Test
+  void norDoesAThresholdThatAlwaysHolds() {
+    String rules =
+        """
+        .decl o(at: time, kind: number) .output o
+        o(t, %d) :- scan{parcel: p, at: t}, -1 < count : { scan{parcel: p, status: "done"} }.
+        """;
+    scan("A", 10, "new");
+
+    assertThat(
+            rows(
+                Event.NEVER,
+                version(rules.formatted(3), "X"),
+                100,
+                version(rules.formatted(1), "X")))
+        .containsExactly(List.of(10L, 3L));
+  }
+
+  @Test
+  void rowsOnTicksBringNoneFromTheLookBackOfRulesWithoutTicks() {
+    String facts =
+        """
+        .decl o(at: time) .output o
+        o(t) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t - 50 < u, u < t }.
+        """;
+    String ticks =
+        """
+        .decl o(at: time) .output o
+        o(w) :- tick(10, w), w <= 110, !{ scan{at: u}, w - 10 < u, u <= w }.
+        """;
+
+    assertThat(rows(Event.NEVER, version(facts, "X"), 100, version(ticks, "X")))
+        .containsExactly(List.of(110L));
+  }
+
+  @Test
   void aRowThatShowsItsDayDoesNotComeFromBeforeTheStart() {
     String rules =
         """
@@ -56,7 +91,6 @@ class FinishedRowsTest {
   }
 
   @Test
-  @KnownBug("IDLE_CHANGE_ALTERS_NOTHING")
   void aRuleThatDoesNotWaitGivesNoRowFromBeforeTheStart() {
     String rules =
         """
@@ -68,6 +102,22 @@ class FinishedRowsTest {
 
     assertThat(rows(10, version(rules, "X"), 11, version(rules, "Y")))
         .containsExactly(List.of("A", 2L, "quiet"));
+  }
+
+  @Test
+  void norDoesAShorterWaitButOneThatTakesOverAnOpenFactDoes() {
+    String rules =
+        """
+        .decl o(parcel: symbol, at: time, level: symbol) .output o
+        o(p, t, "stale") :- scan{parcel: p, at: t}, !excused(p), !{ scan{parcel: p, at: u}, t < u, u <= t + 2 }.
+        o(p, t, "quiet") :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + %d }.
+        """;
+    scan("A", 2, "new");
+    scan("X", 2, "new");
+
+    assertThat(rows(10, version(rules.formatted(24), "X"), 11, version(rules.formatted(25), "Y")))
+        .containsExactlyInAnyOrder(
+            List.of("A", 2L, "quiet"), List.of("X", 2L, "quiet"), List.of("X", 2L, "stale"));
   }
 
   @Test

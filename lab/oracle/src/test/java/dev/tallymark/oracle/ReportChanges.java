@@ -142,6 +142,61 @@ final class ReportChanges {
               "o(p, n) :- scan{parcel: p, depot: d, status: \"new\", at: t}, patience(d, h),"
                   + " n = count : { scan{parcel: p, at: u}, t < u, u <= t + h * 1h }, n > 1."));
 
+  private static final String PICKUP = "scan{parcel: p, depot: d, status: \"new\", at: t}";
+  private static final String FIRST_HOURS =
+      "n = count : { scan{parcel: p, at: u}, t < u, u <= t + h * 1h }";
+
+  /** Nor of these, which are final sooner than they look, or get their windows in other ways. */
+  private static final List<Shape> ROUNDABOUT =
+      List.of(
+          new Shape(
+              "a day's first scan",
+              "symbol symbol time",
+              ONE_TOTAL,
+              "o(d, format_time(w, \"%%d\", z), m) :- %s, m = min u : %s."
+                  .formatted(OF_A_SCAN, IN_THE_DAY)),
+          ofAParcel(
+              "a parcel's first scan after a while",
+              "o(p, m + 0) :- %s, patience(d, h), m = min u : { scan{parcel: p, at: u},"
+                  + " t + h * 20m < u, u <= t + 30h + h * 20m }."),
+          ofAParcel(
+              "a count and the next scan",
+              "o(p, n + m) :- %s, patience(d, h), %s,"
+                  + " m = min v : { scan{parcel: p, at: v}, t < v, v <= t + 45h }."),
+          new Shape(
+              "a window that only a table dates",
+              "symbol number",
+              new Reading(List::getFirst, true),
+              "o(d, n) :- patience(d, h), x = 60h + h * 2h,"
+                  + " n = count : { scan{depot: d, at: u}, u <= x }."),
+          ofAParcel(
+              "a length by way of another table",
+              ".decl hours(k: number, h: number) hours(k, k + 1) :- k = range(0, 40)."
+                  + " o(p, n) :- %s, patience(d, k), hours(k, h), %s."),
+          ofAParcel(
+              "a length with a remark",
+              ".decl noted(d: symbol, h: number, note: number) noted(d, h, -h) :- patience(d, h)."
+                  + " o(p, n) :- %s, noted(d, h, _), %s."),
+          ofAParcel(
+              "a shifted count of derived rows",
+              ".decl seen(p: symbol, u: time) seen(p, u) :- scan{parcel: p, at: u}."
+                  + " o(p, n) :- %s, patience(d, h), w = t + h * 30m,"
+                  + " n = count : { seen(p, u), w < u, u <= w + 10h }."),
+          new Shape(
+              "a count on each later scan",
+              "symbol time number",
+              ONE_TOTAL,
+              ("o(p, v, n) :- %s, patience(d, h), %s, scan{parcel: p, at: v}, t < v, v <= t + 50h.")
+                  .formatted(PICKUP, FIRST_HOURS)),
+          ofAParcel(
+              "a count that a later scan weighs",
+              "o(p, n * g) :- %s, patience(d, h), %s,"
+                  + " scan{parcel: p, status: \"done\", grams: g, at: v}, t < v, v <= t + 70h."),
+          ofAParcel(
+              "the heaviest of a parcel's first hours",
+              "o(p, n) :- %s, patience(d, h), n = max g : { scan{parcel: p, at: u, grams: g},"
+                  + " t < u, u <= t + h * 1h }."));
+
   /** Rows of these share columns, and are no answers to one question. */
   private static final List<Shape> LOOKALIKES =
       List.of(
@@ -226,6 +281,12 @@ final class ReportChanges {
     return changes.chain(changes::changed);
   }
 
+  static ChangeChain withRoundaboutGroups(long seed) {
+    var changes = new ReportChanges(seed, ROUNDABOUT);
+    changes.lateness = changes.anyLateness();
+    return changes.chain(changes::changed);
+  }
+
   /** Each change adds an output, or gives a zone to a depot that has no part in any row. */
   static ChangeChain thatAlterNoRule(long seed) {
     var changes = new ReportChanges(seed);
@@ -250,7 +311,7 @@ final class ReportChanges {
       long hour = random.nextInt(4) == 0 ? random.nextLong(8, 18) : random.nextLong(-2, 8);
       version = change.apply(version);
       chain = chain.then(version, (24 * day + hour) * HOUR + 1_000, random);
-      if (UNKEYED.contains(shape) && random.nextBoolean()) {
+      if (hasNoKey() && random.nextBoolean()) {
         version = change.apply(version);
         chain = chain.then(version, (24 * day + hour + random.nextLong(1, 4)) * HOUR, random);
       }
@@ -258,11 +319,22 @@ final class ReportChanges {
     return chain;
   }
 
+  /** A parcel's minimum takes a minute to plan under a lateness. */
+  private String anyLateness() {
+    return shape.rules.contains("min u : { scan{parcel: p, at: u}") || shape.rules.contains("min v")
+        ? ""
+        : any(LATENESSES);
+  }
+
+  private boolean hasNoKey() {
+    return UNKEYED.contains(shape) || ROUNDABOUT.contains(shape);
+  }
+
   private Case changed(Case version) {
     // An edit of the filter and then of the wait would be refused.
-    switch (random.nextInt(UNKEYED.contains(shape) ? 1 : 0, 5)) {
+    switch (random.nextInt(hasNoKey() ? 1 : 0, 5)) {
       case 0 -> status = any(STATUSES);
-      case 1, 2 -> lateness = any(LATENESSES);
+      case 1, 2 -> lateness = anyLateness();
       default -> {
         return shape.rules.contains("patience")
             ? with(version, "patience", patience())
@@ -338,6 +410,11 @@ final class ReportChanges {
 
   private static Shape labelled(String name, String rules, Object... parts) {
     return new Shape(name, "symbol symbol number", ONE_TOTAL, rules.formatted(parts));
+  }
+
+  private static Shape ofAParcel(String name, String rules) {
+    var reading = new Reading(List::getFirst, true);
+    return new Shape(name, "symbol number", reading, rules.formatted(PICKUP, FIRST_HOURS));
   }
 
   private static Shape rows(String name, String columns, String rules) {

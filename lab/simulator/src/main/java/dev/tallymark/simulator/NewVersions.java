@@ -40,6 +40,7 @@ final class NewVersions {
       Pattern.compile("from (?:the beginning|(-?\\d+)) on, but those of (\\S+) .*are written off");
 
   private static final Pattern NUMBER = Pattern.compile("(?<![\\w.\"])\\d{1,2}(?![\\d\"]|\\.\\d)");
+  private static final Pattern LOST_WAITS = Pattern.compile("were written off with (\\w+)");
   private static final Pattern TOTALS = Pattern.compile("^the totals of `(\\w+)`");
   private static final Pattern WINDOWS = Pattern.compile("^the windows of `(\\w+)`");
   private static final Pattern FORGOTTEN =
@@ -250,6 +251,10 @@ final class NewVersions {
                           .anyMatch(
                               fleet ->
                                   cluster.readsWrittenOffFacts(program.origin(), since, fleet)));
+    }
+    Matcher awaited = LOST_WAITS.matcher(reason);
+    if (awaited.find()) {
+      return cluster.isWrittenOff(awaited.group(1));
     }
     Retention retention = cluster.newestFleet().retention();
     return reason.contains("expired")

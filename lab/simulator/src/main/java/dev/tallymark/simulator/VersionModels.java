@@ -271,7 +271,7 @@ final class VersionModels {
         _ -> new ProgramModel(cluster, version, since, statics));
   }
 
-  private ProgramVersion version(int number) {
+  ProgramVersion version(int number) {
     return history().stream()
         .filter(one -> one.number() == number)
         .findFirst()

@@ -13,6 +13,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -166,6 +167,94 @@ class TablesThatMoveTotalsTest {
     close(100);
 
     assertThat(fleet.rows(program)).containsExactly(List.of(20 * HOUR, 1L), List.of(48 * HOUR, 1L));
+  }
+
+  @Test
+  void aWindowThatOnlyATableDatesIsKnownByItsStart() {
+    ann.putTable("order", List.of(List.of("P", 5 * HOUR)));
+    String rules =
+        """
+        .decl o(parcel: symbol, scans: number) .output o
+        o(p, n) :- order(p, x), n = count : { scan{parcel: p, at: u}, %s u <= x }.
+        """;
+    Deployment soFar = ann.deploy("sofar", rules.formatted(""));
+    Deployment lastHours = ann.deploy("last", rules.formatted("x - 4h < u,"));
+    scans("P", 2, 17, 18);
+    close(10);
+    assertThat(ann.putTable("order", List.of(List.of("P", 20 * HOUR))))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    close(40);
+
+    assertThat(fleet.rows(soFar)).containsExactly(List.of("P", 1L));
+    assertThat(fleet.rows(lastHours)).containsExactly(List.of("P", 1L), List.of("P", 2L));
+  }
+
+  @Test
+  void aTableThatMovesOneOfAGroupsWindowsIsRefusedUnlessTheRowsTellThemApart() {
+    ann.putTable("span", spans(5, 8));
+    Deployment program = ann.deploy("p", FIRST_HOURS);
+    scans("P", 1, 2, 11);
+    close(10);
+
+    assertThat(ann.putTable("span", spans(5, 8, 9))).isInstanceOf(ReplaceOutcome.Done.class);
+    close(11);
+    assertThat(ann.putTable("span", spans(5, 8, 12)))
+        .isInstanceOfSatisfying(
+            ReplaceOutcome.CannotStart.class,
+            refusal -> assertThat(refusal.reasons().get("p")).contains("show the window's end"));
+
+    fleet.nodes.catalog.apply(new Change.RemoveProgram(program.origin()));
+    ann.deploy(
+        "shown",
+        FIRST_HOURS.replace("o(p, n)", "o(p, t + h, n)").replace("scans:", "end: time, scans:"));
+    close(12);
+    assertThat(ann.putTable("span", spans(5, 8, 12))).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  private static List<List<Object>> spans(int... hours) {
+    return IntStream.of(hours).mapToObj(one -> List.<Object>of("d000", one * HOUR)).toList();
+  }
+
+  @Test
+  void soIsOneWhoseFirstTotalsFactsAreGone() {
+    fleet.nodes.catalog.apply(new Change.Retain(OptionalLong.of(2 * DAY), OptionalLong.empty()));
+    put("zone", "UTC");
+    ann.deploy("p", WEEKDAYS);
+    scans("old", 6);
+    fleet.nodes.world.setWallMillis(22 * DAY);
+    scans("P", 21 * 24 + 2, 21 * 24 + 12, 22 * 24 + 1);
+    close(22 * 24 + 2);
+    fleet.nodes.world.run(60_000);
+    List<Object> west = List.of("d000", "America/New_York");
+
+    assertThat(ann.putTable("zone", List.of(west)).toString())
+        .contains("the facts of its first are gone", "handover=false");
+    assertThat(ann.putRow("zone", west, OptionalLong.empty(), false))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
+  void aListedDeadlineKeepsItsTotalWhileOlderFactsExpire() {
+    fleet.nodes.catalog.apply(new Change.Retain(OptionalLong.of(7 * DAY), OptionalLong.empty()));
+    ann.putTable("order", List.of(List.of("P", 21 * DAY + 5 * HOUR)));
+    Deployment program =
+        ann.deploy(
+            "p",
+            """
+            .decl o(parcel: symbol, scans: number) .output o
+            o(p, n) :- scan{parcel: p, at: t, status: "new"}, order(p, x), t < x, x < t + 2d,
+                n = count : { scan{parcel: p, at: u}, t < u, u <= x }.
+            """);
+    scans("old", 6);
+    fleet.nodes.world.setWallMillis(21 * DAY + 10 * HOUR);
+    scans("P", 21 * 24 + 1, 21 * 24 + 2, 21 * 24 + 9);
+    close(21 * 24 + 10);
+    fleet.nodes.world.run(60_000);
+
+    assertThat(ann.putTable("order", List.of(List.of("P", 22 * DAY))))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    close(25 * 24);
+    assertThat(fleet.rows(program)).containsExactly(List.of("P", 1L));
   }
 
   @Test

@@ -89,7 +89,9 @@ final class Derivations {
     this.needs = needs;
     lateness = LateUnions.latenessIn(program);
     for (Analysis.Verdict verdict : points) {
-      if (verdict instanceof Analysis.Streams) {
+      if (verdict instanceof Analysis.Streams(_, var threshold) && threshold.alwaysHolds()) {
+        needOf.put(verdict.point(), List.of());
+      } else if (verdict instanceof Analysis.Streams) {
         thresholds.add(verdict.point());
       }
     }

@@ -63,7 +63,7 @@ public final class EditedReports {
                                 .noneMatch(other -> other.covers(wait, next.version().needs()))));
   }
 
-  private static boolean haveOtherLabels(Way one, Way other) {
+  static boolean haveOtherLabels(Way one, Way other) {
     Map<Integer, String> others = labelsOf(other);
     return labelsOf(one).entrySet().stream()
         .anyMatch(

@@ -34,15 +34,15 @@ final class FixedTerms {
    *
    * @param coined the names that are no arithmetic, by what they are made of
    * @param withinAYear whether only bindings within one year of each other count
-   * @param isOfGroups whether the columns are a whole {@link TotalGroup}. A time among them then
-   *     says which window a table's deadline is for.
+   * @param form present if the columns are a whole {@link TotalGroup}. A time among them then says
+   *     which window a table's deadline is for.
    */
   record Context(
       Derivations version,
       FixedTables tables,
       Map<List<Object>, Integer> coined,
       boolean withinAYear,
-      boolean isOfGroups) {}
+      Optional<TotalGroup.Form> form) {}
 
   private final Context context;
   private final Way way;
@@ -238,10 +238,11 @@ final class FixedTerms {
         // A table may give a row's window a zone or a length. But a window that only the table
         // dates may be another one in the next table.
         boolean isDated =
-            hasATime(
-                columns.get(column).type() == Type.TIME && !context.isOfGroups
-                    ? given.stream().map(arguments::get).toList()
-                    : names.keySet());
+            context.form.equals(Optional.of(TotalGroup.Form.BY_START))
+                || hasATime(
+                    columns.get(column).type() == Type.TIME && context.form.isEmpty()
+                        ? given.stream().map(arguments::get).toList()
+                        : names.keySet());
         if (known.get(column).isEmpty()
             && isDated
             && isUsedBeside(atom, value)

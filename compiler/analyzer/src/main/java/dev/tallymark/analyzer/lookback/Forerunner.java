@@ -2,6 +2,7 @@ package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,11 @@ public record Forerunner(
               .orElseThrow(() -> new In.Malformed("no such form of a group"));
       return new Report(output, form, List.copyOf(in.list(In::index)));
     }
+  }
+
+  /** Nobody was waiting on a group whose total was final for it, whoever gave that. */
+  public Forerunner withAllItHadFinished() {
+    return new Forerunner(Time.NEVER, until, own, Optional.empty(), reports);
   }
 
   public boolean guards(String output) {

@@ -6,6 +6,7 @@ import dev.tallymark.analyzer.lookback.Forerunner.Report;
 import dev.tallymark.analyzer.lookback.Forerunner.Setting;
 import dev.tallymark.analyzer.lookback.SameRules.Version;
 import dev.tallymark.analyzer.lookback.TotalGroup.Form;
+import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.Relation;
@@ -30,37 +31,36 @@ public final class Forerunners {
   private final TableReader tables;
   private final ReportKeys oldKeys;
   private final ReportKeys keys;
+  private final long at;
 
   private Forerunners(Version old, Version next, TableReader tables, long at) {
     both = SameRules.of(old, next);
     this.tables = tables;
+    this.at = at;
     oldKeys = new ReportKeys(old.rules(), tables, at);
     keys = new ReportKeys(next.rules(), tables, at);
   }
 
-  /** Empty if the later version needs no guard against the earlier one, or can have none. */
+  /**
+   * Empty if the later version needs no guard against the earlier one, or can have none.
+   *
+   * @param awaitsBounds as the layout says
+   */
   public static Optional<Forerunner> of(
-      VersionRules.Ended ended, VersionRules later, TableReader tables) {
+      VersionRules.Ended ended, VersionRules later, TableReader tables, boolean awaitsBounds) {
     Program rules = later.rules();
-    Setting earlier = settingOf(ended.version());
-    Setting own = settingOf(later);
-    if (!SameRules.mayHaveTotals(rules)
-        || earlier.equals(own)
-        || rules.outputs().stream()
-            .anyMatch(it -> rules.relation(it).kind() instanceof Relation.Static)) {
+    if (!(pairOf(ended.version(), later, ended.until(), tables).orElse(null)
+        instanceof Forerunners pair)) {
       return Optional.empty();
     }
-    var old = Version.of(rules, earlier, Time.NEVER);
-    var pair = new Forerunners(old, Version.of(rules, own.tables()), tables, ended.until());
+    Setting earlier = settingOf(ended.version());
+    Version old = pair.both.old();
+    Setting own = settingOf(later);
     List<Report> reports =
         rules.outputs().stream()
             .filter(output -> haveSameRules(ended.version(), rules, output))
-            .filter(output -> pair.needsAGuard(output, isLater(own, earlier)))
-            .flatMap(
-                output ->
-                    Stream.of(Form.values())
-                        .flatMap(form -> pair.reportOf(output, form).stream())
-                        .limit(1))
+            .filter(output -> !(awaitsBounds && pair.hasAnEarliest(output)))
+            .flatMap(output -> pair.guardOf(output, own, earlier).stream())
             .toList();
     if (reports.isEmpty()) {
       return Optional.empty();
@@ -73,8 +73,62 @@ public final class Forerunners {
             .filter(
                 one ->
                     new Forerunners(Version.of(rules, one, Time.NEVER), old, tables, ended.from())
-                        .haveThe(reports, ended.from()));
+                        .haveThe(reports));
     return Optional.of(new Forerunner(ended.from(), ended.until(), earlier, predecessor, reports));
+  }
+
+  /** The outputs in which other tables from this time on could give some group a second total. */
+  public static List<String> atRisk(
+      VersionRules earlier, VersionRules later, long at, TableReader tables) {
+    return pairOf(earlier, later, at, tables).stream()
+        .flatMap(
+            pair ->
+                later.rules().outputs().stream()
+                    .filter(output -> pair.mayNeedAGuard(output, false))
+                    .filter(output -> pair.movesAWindow(output, pair.reportOf(output))))
+        .toList();
+  }
+
+  private static Optional<Forerunners> pairOf(
+      VersionRules earlier, VersionRules later, long at, TableReader tables) {
+    Program rules = later.rules();
+    Setting old = settingOf(earlier);
+    Setting own = settingOf(later);
+    if (!SameRules.mayHaveTotals(rules)
+        || old.equals(own)
+        || rules.outputs().stream()
+            .anyMatch(it -> rules.relation(it).kind() instanceof Relation.Static)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Forerunners(
+            Version.of(rules, old, Time.NEVER), Version.of(rules, own.tables()), tables, at));
+  }
+
+  /** How much further back than the version itself a guard against other tables may read. */
+  public static long lookBackOfGuards(VersionRules version, long at, TableReader tables) {
+    if (!SameRules.mayHaveTotals(version.rules())) {
+      return 0;
+    }
+    var own = Version.of(version.rules(), version.tables());
+    Set<String> all = own.read();
+    Program scoped = own.rules().program();
+    all.removeIf(
+        name ->
+            own.rules().needs().dependencies().beneath(List.of(name), _ -> false).stream()
+                .noneMatch(one -> scoped.relation(one).kind() instanceof Relation.Static));
+    var keys = new ReportKeys(own.rules(), tables, at);
+    long furthest = 0;
+    for (String output : version.rules().outputs()) {
+      for (TotalGroup group : new SameRules(own, own, all).groupsOf(own, output)) {
+        if (!group.movers().isEmpty()
+            && group.dated(Form.DATE).orElse(null) instanceof TotalGroup.Dated day
+            && (group.showsAMovedDay() || keys.keyOf(output).isEmpty())) {
+          furthest = Math.max(furthest, day.spread());
+        }
+      }
+    }
+    return furthest;
   }
 
   /** Whether the guards in a run's rules wait for nothing after its version began. */
@@ -98,16 +152,84 @@ public final class Forerunners {
         LateUnions.asWritten(old.rules()), LateUnions.asWritten(rules), output);
   }
 
+  private Optional<Report> guardOf(String output, Setting own, Setting earlier) {
+    boolean byLateness =
+        catchUpOutlastsTotals(output)
+            ? !own.lateness().equals(earlier.lateness())
+            : isLater(own, earlier);
+    if (!mayNeedAGuard(output, byLateness)) {
+      return Optional.empty();
+    }
+    return reportOf(output)
+        .filter(report -> byLateness || movesAWindow(output, Optional.of(report)));
+  }
+
+  private Optional<Report> reportOf(String output) {
+    return Stream.of(Form.values()).flatMap(form -> reportOf(output, form).stream()).findFirst();
+  }
+
+  /** It goes by a minimum's bound, and by any further wait, so even a shorter lateness counts. */
+  private boolean catchUpOutlastsTotals(String output) {
+    Needs needs = both.next().rules().needs();
+    return hasAnEarliest(output)
+        || both.next().waysOf(output).stream()
+            .anyMatch(way -> way.body().stream().filter(one -> !needs.timeless(one)).count() > 2);
+  }
+
+  private boolean hasAnEarliest(String output) {
+    return both.next().waysOf(output).stream()
+        .flatMap(way -> way.body().stream())
+        .anyMatch(one -> one instanceof Literal.Aggregate fold && ReportKeys.isEarliest(fold));
+  }
+
   /** It needs none if its totals are final as soon as before, or if the log knows their keys. */
-  private boolean needsAGuard(String output, boolean isLater) {
+  private boolean mayNeedAGuard(String output, boolean byLateness) {
     List<TotalGroup> after = both.groupsOf(both.next(), output);
-    if (after.isEmpty() || !(isLater || movesAValue(both.groupsOf(both.old(), output), after))) {
+    if (after.isEmpty() || !(byLateness || movesAValue(both.groupsOf(both.old(), output), after))) {
       return false;
     }
     Optional<ReportKeys.Key> key = keys.keyOf(output);
     return key.isEmpty()
         || !key.equals(oldKeys.keyOf(output))
         || after.stream().anyMatch(TotalGroup::showsAMovedDay);
+  }
+
+  /**
+   * Whether some group may have had a total for a window that the later tables lack, and has one
+   * there that the earlier lacked. With no report, it goes by all that could tell groups apart.
+   */
+  private boolean movesAWindow(String output, Optional<Report> report) {
+    List<TotalGroup> before = both.groupsOf(both.old(), output);
+    List<TotalGroup> after = both.groupsOf(both.next(), output);
+    for (int i = 0; i < after.size() && before.size() == after.size(); i++) {
+      TotalGroup own = after.get(i);
+      Set<Integer> totals = keys.anyTotalsOf(both.next().waysOf(output).get(i));
+      boolean mayAlter =
+          report.isPresent()
+              ? !hasAnEarliest(output) || own.mayAlterATotal()
+              : !totals.isEmpty() && own.mayAlterATotal() && !own.showsAMovedValue();
+      Report group = report.orElse(new Report(output, Form.BY_START, List.copyOf(totals)));
+      if (mayAlter && !own.movers().isEmpty() && swapsAWindow(before.get(i), own, group)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean swapsAWindow(TotalGroup before, TotalGroup after, Report report) {
+    var ended = before.windows(before.terms(report), at, tables);
+    var had = before.windows(before.terms(report), Time.FOR_EVER, tables);
+    var has = after.windows(after.terms(report), Time.FOR_EVER, tables);
+    if (ended.isEmpty() || had.isEmpty() || has.isEmpty()) {
+      return true;
+    }
+    return ended.get().entrySet().stream()
+        .anyMatch(
+            group -> {
+              Set<List<Object>> now = has.get().getOrDefault(group.getKey(), Set.of());
+              return !now.containsAll(group.getValue())
+                  && !had.get().getOrDefault(group.getKey(), Set.of()).containsAll(now);
+            });
   }
 
   /** A table that only gains rows, as for a new depot, moves no wait. */
@@ -130,7 +252,7 @@ public final class Forerunners {
   }
 
   /** The earlier version's groups must be told from facts and tables, with no wait. */
-  private boolean haveThe(List<Report> reports, long at) {
+  private boolean haveThe(List<Report> reports) {
     return reports.stream()
         .allMatch(
             one ->
@@ -144,25 +266,25 @@ public final class Forerunners {
     List<TotalGroup> after = both.groupsOf(both.next(), output);
     return Optional.of(after)
         .filter(_ -> shapesOf(before, form).equals(shapesOf(after, form)))
-        .flatMap(_ -> totalsOf(after, form, keys))
-        .filter(totals -> totalsOf(before, form, oldKeys).equals(Optional.of(totals)))
+        .flatMap(_ -> totalsOf(after, form, keys, both.next()))
+        .filter(totals -> totalsOf(before, form, oldKeys, both.old()).equals(Optional.of(totals)))
         .map(totals -> new Report(output, form, totals));
   }
 
   /** The columns that the others and the rest of the group fix, if there are such. */
   private static Optional<List<Integer>> totalsOf(
-      List<TotalGroup> ways, Form form, ReportKeys keys) {
+      List<TotalGroup> ways, Form form, ReportKeys keys, Version version) {
     List<Way> extended = ways.stream().map(one -> one.extended(form)).toList();
-    if (extended.stream().anyMatch(way -> !keys.waitsAsWritten(way))) {
+    if (extended.stream().anyMatch(way -> version.asRun(way).waits().contains(List.of()))) {
       return Optional.empty();
     }
-    if (form != Form.HIDDEN_BY_WAY) {
+    if (!form.isByWay()) {
       return Set.copyOf(shapesOf(ways, form)).size() == 1
-          ? keys.totalsOfGroups(extended)
+          ? keys.totalsOfGroups(extended, form)
           : Optional.empty();
     }
     List<Optional<List<Integer>>> ofEach =
-        extended.stream().map(way -> keys.totalsOfGroups(List.of(way))).distinct().toList();
+        extended.stream().map(way -> keys.totalsOfGroups(List.of(way), form)).distinct().toList();
     return ofEach.size() == 1 ? ofEach.getFirst() : Optional.empty();
   }
 

@@ -7,7 +7,6 @@ import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.lookback.Derivations.Way;
 import dev.tallymark.analyzer.lookback.Forerunner.Report;
 import dev.tallymark.analyzer.lookback.SameRules.Version;
-import dev.tallymark.analyzer.lookback.TotalGroup.Form;
 import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
@@ -16,6 +15,7 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -81,14 +81,16 @@ final class GivenTotals {
             StampTests.none(isIn(given, after.get(i), report), Variables.of(way.body()));
         ways.set(i, with(ways.get(i), List.of(guard)));
 
-        Way old = both.old().waysOf(report.output()).get(i);
+        Way old =
+            withArrivals(
+                both.old().asRun(both.old().waysOf(report.output()).get(i)), both.old(), suffix);
         Rule rule =
             ScopedProgram.renamed(
                 ruleOf(
                     given,
                     before.get(i),
                     report,
-                    readingUpTo(version.until(), old.body(), both.old().rules())),
+                    readingUpTo(version.until(), old.body(), both.old().rules(), false)),
                 copies);
         var inForce = new ArrayList<>(finalBy(old, version.until()));
         if (version.from() != Time.NEVER) {
@@ -110,6 +112,41 @@ final class GivenTotals {
     }
   }
 
+  /** A row waits for a fact of its own only until that comes, and not for the whole lateness. */
+  private Way withArrivals(Way way, Version version, String suffix) {
+    var body = new ArrayList<Literal>();
+    var waits = new ArrayList<>(way.waits());
+    for (Literal literal : way.body()) {
+      if (literal instanceof Literal.Atom fact && LateUnions.isUnion(fact.relation())) {
+        var came = new Variable("arrival " + body.size(), Type.TIME);
+        String name = LateUnions.writtenName(fact.relation()) + "/as it came to" + suffix;
+        if (!relations.containsKey(name)) {
+          for (Rule rule : version.rules().rulesOf(fact.relation())) {
+            Term clock =
+                rule.body().stream()
+                    .flatMap(one -> version.rules().clockOf(one).stream())
+                    .findFirst()
+                    .orElseThrow();
+            add(
+                RuleTexts.plain(
+                    new Rule(with(name, rule.head(), clock), rule.body(), Span.NOWHERE)));
+          }
+        }
+        body.add(with(name, fact, came));
+        version.rules().waitsOf(fact).forEach(waits::remove);
+        waits.add(List.of(came));
+      } else {
+        body.add(literal);
+      }
+    }
+    return new Way(way.row(), List.copyOf(body), List.copyOf(waits));
+  }
+
+  private static Literal.Atom with(String relation, Literal.Atom atom, Term last) {
+    List<Term> row = Stream.concat(atom.arguments().stream(), Stream.of(last)).toList();
+    return new Literal.Atom(relation, row, Span.NOWHERE);
+  }
+
   private void addOpenGroups(
       String name, SameRules pair, TotalGroup group, Report report, long at) {
     Way candidates = group.candidates(report, at).orElseThrow();
@@ -122,17 +159,18 @@ final class GivenTotals {
   }
 
   /** Spells out what a row's waits imply, so that a guard waits for nothing after that time. */
-  private static List<Literal> readingUpTo(long until, List<Literal> body, Derivations rules) {
+  private static List<Literal> readingUpTo(
+      long until, List<Literal> body, Derivations rules, boolean isInAPoint) {
     var bounded = new ArrayList<Literal>();
     for (Literal literal : body) {
       bounded.add(
           literal instanceof Literal.Point point
-              ? Points.with(point, readingUpTo(until, point.body(), rules))
+              ? Points.with(point, readingUpTo(until, point.body(), rules, true))
               : literal);
-      if (rules.streamOf(literal).orElse(null) instanceof Relation stream) {
-        bounded.add(
-            ImpliedBounds.atMost(
-                rules.clockOf(literal).orElseThrow(), until - rules.latenessOf(stream)));
+      if (isInAPoint && literal instanceof Literal.Atom && !rules.needs().timeless(literal)) {
+        rules.waitsOf(literal).stream()
+            .filter(wait -> wait.size() == 1)
+            .forEach(wait -> bounded.add(ImpliedBounds.atMost(wait.getFirst(), until)));
       }
     }
     return List.copyOf(bounded);
@@ -158,17 +196,22 @@ final class GivenTotals {
   }
 
   private static String nameOf(Report report, int way, String suffix) {
-    return report.output() + suffix + (report.form() == Form.HIDDEN_BY_WAY ? " in way " + way : "");
+    return report.output() + suffix + (report.form().isByWay() ? " in way " + way : "");
   }
 
   private static List<Literal> finalBy(Way way, long time) {
     return way.waits().stream()
         .map(
             wait ->
-                wait.size() == 1
+                wait.size() == 1 && isAPlainSum(wait.getFirst())
                     ? ImpliedBounds.atMost(wait.getFirst(), time)
                     : StampTests.noLater(wait, time))
         .toList();
+  }
+
+  /** The many bounds that follow from a product would crowd out the constant one. */
+  private static boolean isAPlainSum(Term time) {
+    return Linear.of(time).parts().values().stream().allMatch(factor -> Math.abs(factor) == 1);
   }
 
   /** Its last column is the time of the group's date, if it has one. */

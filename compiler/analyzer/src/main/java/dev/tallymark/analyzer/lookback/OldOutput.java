@@ -172,9 +172,7 @@ final class OldOutput {
     List<List<Literal>> rowTests = ready(ofRow);
     var rules = new ArrayList<>(byTheirRows(rowTests));
     rules.addAll(onFactsAwaitedForEver());
-    rules.addAll(
-        new RowParts(next, draft, "/open for " + prefix + output, _ -> false, this::ofFact)
-            .of(output));
+    rules.addAll(onAwaitedFacts());
     rules.addAll(
         new RowsWithNoFact(catchUp, this, output, deadlines, shownNames, shownTimes)
             .rules(rowTests));
@@ -185,6 +183,22 @@ final class OldOutput {
       open.addAll(newlyListed());
     }
     return open;
+  }
+
+  private List<Rule> onAwaitedFacts() {
+    boolean isNearTheStart =
+        times.requestedStart() != Time.NEVER
+            && ways.size() > 1
+            && firstFact() <= times.requestedStart();
+    return Optional.of(
+            new RowsBeforeTheStart(
+                catchUp, old, ways, version.edited().contains(output), this::ready))
+        .filter(_ -> isNearTheStart)
+        .flatMap(rows -> rows.leftOut(output, this::ofFact))
+        .orElseGet(
+            () ->
+                new RowParts(next, draft, "/open for " + prefix + output, _ -> false, this::ofFact)
+                    .of(output));
   }
 
   /** See {@link SharedWaits}. */
@@ -367,11 +381,26 @@ final class OldOutput {
     if (Collections.disjoint(copied, shownTimes)) {
       return rules;
     }
-    List<List<Literal>> unfinished = unfinished(copied);
-    return unfinished.isEmpty()
+    var open = new ArrayList<>(passing(rules, unfinished(copied)));
+    // It had not finished with two times that it would not join, while it waited on one of them.
+    List<Integer> times = shownTimes.stream().filter(copied::contains).toList();
+    if (times.size() > 1) {
+      var awaited = new ArrayList<RowTest>();
+      for (int time : times) {
+        var alone = new TreeSet<>(copied);
+        alone.removeIf(column -> column != time && times.contains(column));
+        awaited.addAll(waits.boundedByRow(alone));
+      }
+      open.addAll(passing(passing(rules, ready(awaited)), ready(waits.unjoined(copied))));
+    }
+    return open;
+  }
+
+  private List<Rule> passing(List<Rule> rules, List<List<Literal>> tests) {
+    return tests.isEmpty()
         ? List.of()
         : rules.stream()
-            .map(rule -> with(rule, catchUp.anyOf(unfinished, rule.head().arguments())))
+            .map(rule -> with(rule, catchUp.anyOf(tests, rule.head().arguments())))
             .toList();
   }
 

@@ -65,12 +65,42 @@ final class OpenWaits {
     return widest(ofRow(columns));
   }
 
+  /** Some way would not join the times in these columns, under some row of its tables. */
+  List<RowTest> unjoined(Set<Integer> columns) {
+    var tests = new ArrayList<RowTest>();
+    for (Way way : ways) {
+      var forEver = new Way(way.row(), way.body(), List.of(List.of()));
+      List<Literal> all = testsOf(forEver, way.row(), columns::contains).getFirst().conditions();
+      List<Literal> limits = all.stream().filter(OpenWaits::ordersTimes).toList();
+      List<Literal> rest = all.stream().filter(one -> !limits.contains(one)).toList();
+      if (!limits.isEmpty()) {
+        Literal fails = StampTests.none(limits, Variables.of(limits));
+        tests.add(new RowTest(Literals.concat(rest, List.of(fails)), List.of()));
+      }
+    }
+    return tests;
+  }
+
+  private static boolean ordersTimes(Literal literal) {
+    return literal instanceof Literal.Comparison test
+        && test.operator() != Literal.Operator.EQUAL
+        && Variables.of(test).stream().anyMatch(one -> one.type() == Type.TIME);
+  }
+
   /** A wait that a fact of this stream bounds ends after the change. */
   List<RowTest> boundedByFact(Relation stream) {
     return widest(
         facts().stream()
             .filter(one -> one.stream.name().equals(stream.name()))
             .flatMap(one -> waitsAfter(one).stream()));
+  }
+
+  /** Some way rests on such a fact, as far as its tables can tell. */
+  List<RowTest> takingFactsOf(Relation stream) {
+    return facts().stream()
+        .filter(one -> one.stream.name().equals(stream.name()))
+        .map(one -> conditionsOn(one.way, one.atom))
+        .toList();
   }
 
   /** Each fact that each way rests on. */

@@ -69,7 +69,11 @@ public final class ReportKeys {
   ReportKeys(Derivations version, TableReader tables, long at) {
     this(
         new FixedTerms.Context(
-            version, new FixedTables(version, tables, at), new HashMap<>(), false, false));
+            version,
+            new FixedTables(version, tables, at),
+            new HashMap<>(),
+            false,
+            Optional.empty()));
   }
 
   private ReportKeys(FixedTerms.Context context) {
@@ -82,7 +86,7 @@ public final class ReportKeys {
             : Optional.of(
                 new ReportKeys(
                     new FixedTerms.Context(
-                        version, context.tables(), new HashMap<>(), true, false)));
+                        version, context.tables(), new HashMap<>(), true, Optional.empty())));
   }
 
   /** For each output that is a report, its key. */
@@ -111,17 +115,20 @@ public final class ReportKeys {
   }
 
   /** For ways that {@link TotalGroup} has extended: the columns that are no part of their key. */
-  Optional<List<Integer>> totalsOfGroups(List<Way> ways) {
-    var ofGroups = new FixedTerms.Context(version, context.tables(), new HashMap<>(), false, true);
+  Optional<List<Integer>> totalsOfGroups(List<Way> ways, TotalGroup.Form form) {
+    var ofGroups =
+        new FixedTerms.Context(
+            version, context.tables(), new HashMap<>(), false, Optional.of(form));
     return new ReportKeys(ofGroups)
         .columnsOfKey(ways)
         .map(key -> List.copyOf(without(columnsOf(ways.getFirst()), Set.copyOf(key))));
   }
 
-  /** Whether its row is final just when its waits say. A minimum of times can be so sooner. */
-  boolean waitsAsWritten(Way way) {
-    return way.waits().stream().noneMatch(List::isEmpty)
-        && foldsIn(way.body()).stream().noneMatch(ReportKeys::isEarliest);
+  /** The columns that have no value without an aggregate of facts, or that one picks. */
+  Set<Integer> anyTotalsOf(Way way) {
+    Set<Integer> totals = aggregatesOf(way);
+    totals.addAll(totalsOf(way));
+    return totals;
   }
 
   private Optional<List<Integer>> columnsOfKey(List<Way> ways) {
@@ -301,7 +308,7 @@ public final class ReportKeys {
         .allMatch(wait -> fixed.namesOf(wait).isPresent() || endsBy(wait, decided, way));
   }
 
-  private static boolean isEarliest(Literal.Aggregate fold) {
+  static boolean isEarliest(Literal.Aggregate fold) {
     return fold.fold() == Literal.Fold.MIN
         && Variables.ofTerms(fold.target().stream().toList()).stream()
             .anyMatch(one -> one.type() == Type.TIME);

@@ -76,8 +76,9 @@ record RowsWithNoFact(
    */
   private Optional<List<Literal>> recent(Literal.Atom lastPast, Way way, List<Term> wait) {
     long first = firstRecent();
+    // If no old row rested on ticks, one that shows its time is told by that alone.
     if (first > catchUp.times().stoppedAt()
-        || (first == Time.NEVER && deadlines.longestDelay().isEmpty())) {
+        || (deadlines.longestDelay().isEmpty() && (first == Time.NEVER || !shownTimes.isEmpty()))) {
       return Optional.empty();
     }
     List<Literal> test =

@@ -1,12 +1,16 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.analyzer.Analyzer;
+import dev.tallymark.analyzer.EarliestByNegation;
 import dev.tallymark.analyzer.lookback.Derivations.Way;
 import dev.tallymark.analyzer.rewrite.UnifyEqualVariables;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,9 +26,9 @@ import java.util.SortedMap;
  */
 record SameRules(Version old, Version next, Set<String> changed) {
   /** Rules with the names that plans have for their tables. Each report is written out once. */
-  record Version(Derivations rules, Map<String, List<Way>> ways) {
+  record Version(Derivations rules, Map<String, List<Way>> ways, Map<Span, Boolean> early) {
     Version(Program scoped) {
-      this(new Derivations(UnifyEqualVariables.apply(scoped)), new HashMap<>());
+      this(new Derivations(UnifyEqualVariables.apply(scoped)), new HashMap<>(), new HashMap<>());
     }
 
     static Version of(Program written, SortedMap<String, String> tables) {
@@ -38,6 +42,33 @@ record SameRules(Version old, Version next, Set<String> changed) {
 
     List<Way> waysOf(String output) {
       return ways.computeIfAbsent(output, _ -> ReportKeys.waysOf(rules, output));
+    }
+
+    /** The way, with the waits that its run has. A minimum may be final before its bound. */
+    Way asRun(Way way) {
+      var waits = new ArrayList<>(way.waits());
+      for (Literal literal : way.body()) {
+        if (literal instanceof Literal.Aggregate fold
+            && fold.fold() == Literal.Fold.MIN
+            && !rules.needs().timeless(fold)
+            && endsEarly(fold)) {
+          rules.waitsOf(fold).forEach(waits::remove);
+          waits.addAll(rules.waitsOf(EarliestByNegation.noneBelow(fold, fold.result())));
+        }
+      }
+      return new Way(way.row(), way.body(), List.copyOf(waits));
+    }
+
+    private boolean endsEarly(Literal.Aggregate least) {
+      return early.computeIfAbsent(
+          least.span(),
+          span ->
+              Analyzer.analyze(rules.program()).value().stream()
+                  .flatMap(analysis -> analysis.points().stream())
+                  .anyMatch(
+                      verdict ->
+                          verdict.point() instanceof Literal.Negation none
+                              && none.span().equals(span)));
     }
 
     /** Empty if that takes too much work. */

@@ -1,5 +1,10 @@
 package dev.tallymark.analyzer.lookback;
 
+import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
+import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.lookback.Derivations.Way;
@@ -8,14 +13,17 @@ import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
+import dev.tallymark.language.core.Type;
 import dev.tallymark.language.rules.LateUnions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,7 +38,13 @@ public final class TotalGroup {
     DATE,
     HIDDEN,
     /** As the last, and no two ways have a group in common. */
-    HIDDEN_BY_WAY
+    HIDDEN_BY_WAY,
+    /** As the last, and windows that begin at other times are other groups. */
+    BY_START;
+
+    boolean isByWay() {
+      return this == HIDDEN_BY_WAY || this == BY_START;
+    }
   }
 
   /** The times of one date are at most {@code spread} apart, in any zones. */
@@ -56,13 +70,9 @@ public final class TotalGroup {
     Set<Variable> awaited =
         withSources(Variables.ofTerms(way.waits().stream().flatMap(List::stream).toList()));
     awaited.removeAll(Variables.of(way.body().stream().filter(this::isTimedAtom).toList()));
-    for (Literal literal : way.body()) {
-      Set<Variable> given = valuesOf(literal);
-      given.retainAll(awaited);
-      if (!given.isEmpty() && reads(literal, changed) && version.needs().timeless(literal)) {
-        movers.add(literal);
-        moved.addAll(given);
-      }
+    addMovers(awaited, changed);
+    if (movers.isEmpty()) {
+      addMoversBefore(awaited, changed);
     }
     for (int known = -1; known < moved.size(); ) {
       known = moved.size();
@@ -74,6 +84,50 @@ public final class TotalGroup {
         }
       }
     }
+  }
+
+  private void addMovers(Set<Variable> awaited, Set<String> changed) {
+    for (Literal literal : way.body()) {
+      Set<Variable> given = valuesOf(literal);
+      given.retainAll(awaited);
+      if (!given.isEmpty() && reads(literal, changed) && version.needs().timeless(literal)) {
+        movers.add(literal);
+        moved.addAll(given);
+      }
+    }
+  }
+
+  /** A changed table may pick the row of another, as a depot's region picks its zone. */
+  private void addMoversBefore(Set<Variable> awaited, Set<String> changed) {
+    Set<Variable> ofFacts =
+        Variables.of(way.body().stream().filter(not(version.needs()::timeless)).toList());
+    var links = new LinkedHashSet<>(awaited);
+    var lookups = new LinkedHashSet<Literal>();
+    for (int known = -1; known < lookups.size(); ) {
+      known = lookups.size();
+      for (Literal literal : way.body()) {
+        if (literal instanceof Literal.Atom
+            && version.needs().timeless(literal)
+            && !Collections.disjoint(Variables.of(literal), links)
+            && lookups.add(literal)) {
+          Variables.of(literal).stream()
+              .filter(one -> !ofFacts.contains(one) && !way.row().contains(one))
+              .filter(one -> isUsedBeside(literal, one))
+              .forEach(links::add);
+        }
+      }
+    }
+    if (lookups.stream().anyMatch(one -> reads(one, changed))) {
+      movers.addAll(lookups);
+      links.retainAll(Variables.of(movers));
+      moved.addAll(links);
+    }
+  }
+
+  private boolean isUsedBeside(Literal literal, Variable variable) {
+    return Variables.ofTerms(way.row()).contains(variable)
+        || way.body().stream()
+            .anyMatch(other -> !other.equals(literal) && Variables.of(other).contains(variable));
   }
 
   List<Literal> movers() {
@@ -89,6 +143,52 @@ public final class TotalGroup {
     return way.row().stream().anyMatch(column -> movedEdgeOf(column).isPresent());
   }
 
+  /** Whether the row shows a time that the tables have moved, and so is of another window. */
+  boolean showsAMovedValue() {
+    return way.row().stream()
+        .anyMatch(
+            column ->
+                !Collections.disjoint(Variables.of(column), moved)
+                    && column.type() == Type.TIME
+                    && movedEdgeOf(column).isEmpty());
+  }
+
+  /** The least of some times stays what it is if only the end of its window moves. */
+  boolean mayAlterATotal() {
+    return folds().stream()
+        .anyMatch(
+            fold ->
+                !Collections.disjoint(
+                    ReportKeys.isEarliest(fold) ? Variables.ofTerms(startsOf(fold)) : fold.outer(),
+                    moved));
+  }
+
+  /**
+   * The values that the tables give to the windows of each group, as far as they tell groups apart.
+   * Empty if that takes too much work.
+   *
+   * @param end leaves out the windows that the tables alone show to end later
+   */
+  Optional<Map<List<Object>, Set<List<Object>>>> windows(
+      List<Term> group, long end, TableReader tables) {
+    var body = new ArrayList<>(movers);
+    way.body().stream().filter(Literal.Comparison.class::isInstance).forEach(body::add);
+    way.waits().stream()
+        .filter(_ -> folds().stream().noneMatch(ReportKeys::isEarliest))
+        .forEach(wait -> body.add(StampTests.noLater(wait, end)));
+    Set<Variable> known = Variables.bound(body, Set.of());
+    body.removeIf(literal -> !known.containsAll(Variables.of(literal)));
+    List<Term> names = group.stream().filter(one -> known.containsAll(Variables.of(one))).toList();
+    var terms = new ArrayList<>(names);
+    moved.stream().filter(known::contains).forEach(terms::add);
+    return new TableQuestions(version.program(), tables)
+        .rows(terms, body)
+        .filter(_ -> body.containsAll(movers))
+        .map(
+            rows ->
+                rows.stream().collect(groupingBy(row -> row.subList(0, names.size()), toSet())));
+  }
+
   /** The way, with a row that has its group too. */
   Way extended(Form form) {
     var row = new ArrayList<Term>();
@@ -96,6 +196,9 @@ public final class TotalGroup {
     dated(form).map(Dated::date).filter(date -> !row.contains(date)).ifPresent(row::add);
     if (form != Form.DATE) {
       row.addAll(hidden());
+    }
+    if (form == Form.BY_START && dated(form).isEmpty()) {
+      folds().forEach(fold -> row.addAll(startsOf(fold)));
     }
     return new Way(List.copyOf(row), way.body(), way.waits());
   }
@@ -146,20 +249,19 @@ public final class TotalGroup {
 
   private Set<Variable> hidden() {
     var hidden = new LinkedHashSet<Variable>();
-    for (Literal literal : way.body()) {
-      if (literal instanceof Literal.Aggregate fold && !version.needs().timeless(fold)) {
-        hidden.addAll(fold.outer());
-      }
-    }
+    folds().forEach(fold -> hidden.addAll(fold.outer()));
+    hidden.addAll(termsOfTotals());
     for (int known = -1; known < hidden.size(); ) {
       known = hidden.size();
       for (Literal literal : way.body()) {
         for (Variable value : valuesOf(literal)) {
           if (hidden.contains(value) && moved.contains(value) && !isTimedAtom(literal)) {
-            hidden.addAll(
-                edgeIn(literal)
-                    .map(edge -> Variables.of(edge.zone()))
-                    .orElse(Variables.of(literal)));
+            edgeIn(literal)
+                .map(edge -> Variables.of(edge.zone()))
+                .orElse(Variables.of(literal))
+                .stream()
+                .filter(one -> isUsedBeside(literal, one))
+                .forEach(hidden::add);
           }
         }
       }
@@ -167,6 +269,49 @@ public final class TotalGroup {
     hidden.removeAll(moved);
     hidden.removeAll(way.row());
     return hidden;
+  }
+
+  /** What the row's totals are computed from, beside the aggregates. */
+  private Set<Variable> termsOfTotals() {
+    var plain = new ArrayList<>(way.body());
+    plain.removeAll(folds());
+    Set<Variable> given = Variables.bound(plain, Set.of());
+    var totals = new LinkedHashSet<Variable>();
+    way.row().stream()
+        .map(Variables::of)
+        .filter(column -> !given.containsAll(column))
+        .forEach(totals::addAll);
+    for (int known = -1; known < totals.size(); ) {
+      known = totals.size();
+      for (Literal literal : plain) {
+        if (valuesOf(literal).stream().anyMatch(one -> totals.contains(one) && !given.contains(one))
+            && literal instanceof Literal.Comparison) {
+          totals.addAll(Variables.of(literal));
+        }
+      }
+    }
+    totals.retainAll(given);
+    return totals;
+  }
+
+  private List<Literal.Aggregate> folds() {
+    return way.body().stream()
+        .filter(one -> one instanceof Literal.Aggregate && !version.needs().timeless(one))
+        .map(Literal.Aggregate.class::cast)
+        .toList();
+  }
+
+  /** The lower bounds that its outer variables set to the times of its members. */
+  private List<Term> startsOf(Literal.Aggregate fold) {
+    Function<Linear, List<Linear>> above =
+        version.needs().upperBounds(fold.body(), new LinkedHashSet<>(fold.outer()));
+    return Variables.of(fold.body().stream().filter(this::isTimedAtom).toList()).stream()
+        .filter(one -> one.type() == Type.TIME && !fold.outer().contains(one))
+        .flatMap(time -> above.apply(Linear.of(time).times(-1)).stream())
+        .filter(bound -> !bound.isConstant())
+        .map(bound -> bound.times(-1).toTerm())
+        .distinct()
+        .toList();
   }
 
   private Optional<Dated> movedEdgeOf(Term term) {

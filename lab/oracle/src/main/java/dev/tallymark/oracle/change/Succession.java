@@ -16,6 +16,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -140,7 +141,10 @@ public record Succession(List<Version> versions, String output) {
       long finalAt = Math.min(at, way.finalTime().latest());
       BooleanSupplier isWithinTheLookBack =
           () -> finalAt == Event.NEVER || waits.mayLookBack(at, finalAt + 1);
-      if (way.facts().isEmpty() && own.hasTicks() && !waits.hasDecidedOnTicks(row, at)) {
+      if (way.facts().isEmpty()
+          && own.hasTicks()
+          && waits.hasTicks()
+          && !waits.hasDecidedOnTicks(row, at)) {
         long wait = waits.longestWaitAfterATick();
         if (wait == Event.FOR_EVER ? isWithinTheLookBack.getAsBoolean() : at - finalAt < wait) {
           return true;
@@ -360,7 +364,7 @@ public record Succession(List<Version> versions, String output) {
   private boolean mayBeOneGroup(int place, List<Object> row, int old, List<Object> first) {
     Version own = versions.get(place);
     Set<Integer> totals = waitsOf(place).totals();
-    boolean isByDay = own.readsTheCalendar();
+    boolean isByDay = own.readsTheCalendar() && isTheNearest(place, row, old, first);
     IntPredicate isTheSameDay =
         column ->
             isByDay
@@ -385,6 +389,39 @@ public record Succession(List<Version> versions, String output) {
                     ways(old, first).stream()
                         .filter(earlier -> !ways(place, first).contains(earlier))
                         .anyMatch(earlier -> areOneGroup.test(way, earlier)));
+  }
+
+  /** A total that has come stands for only one of the days that a later version has. */
+  private boolean isTheNearest(int place, List<Object> row, int old, List<Object> first) {
+    Set<Integer> totals = waitsOf(place).totals();
+    var times = new HashSet<>(waitsOf(place).timeColumns());
+    times.removeAll(totals);
+    ToDoubleFunction<List<Object>> distance =
+        other ->
+            times.isEmpty()
+                ? ways(place, other).stream()
+                    .flatMapToDouble(
+                        way -> ways(old, first).stream().mapToDouble(one -> distance(way, one)))
+                    .min()
+                    .orElse(Double.MAX_VALUE)
+                : times.stream()
+                    .mapToDouble(one -> Math.abs((Long) other.get(one) - (Long) first.get(one)))
+                    .sum();
+    double own = distance.applyAsDouble(row);
+    return rows(place).stream()
+        .filter(
+            other ->
+                differences(other, first).stream()
+                    .allMatch(one -> totals.contains(one) || times.contains(one)))
+        .allMatch(other -> own <= distance.applyAsDouble(other));
+  }
+
+  /** It goes by the facts that they share, and else by when they are final. */
+  private static double distance(Derivation one, Derivation other) {
+    long shared = one.facts().stream().filter(other.facts()::contains).count();
+    return shared > 0
+        ? -shared
+        : Math.abs((double) one.finalTime().latest() - other.finalTime().latest());
   }
 
   private static Set<Integer> differences(List<Object> one, List<Object> other) {

@@ -12,7 +12,8 @@ import java.util.regex.Pattern;
  */
 public record Version(String text, Derivations model, Beginning beginning) {
   private static final Pattern LATENESS = Pattern.compile("\\.late \\w+ \\w+");
-  private static final Pattern CALENDAR = Pattern.compile("\\b(start|end)_of\\(");
+  private static final Pattern CALENDAR =
+      Pattern.compile("\\b(start|end)_of\\([^\"]*\"(?!hour|minute|second)");
 
   public static Version of(Case alone, Beginning beginning) {
     Derivations model = alone.oracle().derivations(alone.facts(), Event.horizon(alone.history()));

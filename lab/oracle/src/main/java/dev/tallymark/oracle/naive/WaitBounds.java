@@ -332,7 +332,21 @@ public final class WaitBounds {
   public boolean hasFinished(List<Object> row, Set<Integer> columns, long time) {
     return columns.stream().anyMatch(column -> relations.isTime(output, column))
         && endsOf(part(row, columns::contains), false).stream()
-            .allMatch(one -> one.all.latest() <= time);
+            .allMatch(one -> one.all.latest() <= time)
+        && columns.stream().noneMatch(column -> waitsOnItAlone(row, columns, column, time));
+  }
+
+  /** Whether it still waits on the time in that column, and may not join the others with it. */
+  private boolean waitsOnItAlone(List<Object> row, Set<Integer> columns, int column, long time) {
+    List<Ends> alone =
+        endsOf(
+            part(
+                row,
+                one -> one == column || (columns.contains(one) && !relations.isTime(output, one))),
+            false);
+    return relations.isTime(output, column)
+        && alone.stream().anyMatch(one -> one.bounded > time)
+        && endsOf(part(row, columns::contains), false).size() < alone.size();
   }
 
   /** Whether a wait for this row may read a fact from before that clock. */
@@ -428,7 +442,8 @@ public final class WaitBounds {
 
   private List<Ends> endsOf(Derivation.Ground fact) {
     return ends.computeIfAbsent(
-        fact, _ -> findEnds(ways.stream().flatMap(Way::withEachMember).toList(), fact));
+        fact,
+        _ -> findEnds(ways.stream().flatMap(way -> way.withEachMember(relations)).toList(), fact));
   }
 
   private List<Ends> findEnds(List<Way> among, Derivation.Ground fact) {

@@ -63,12 +63,13 @@ record Way(List<String> head, List<Subgoal> body) {
   }
 
   /** Itself, and a copy for each branch of an aggregate, with one member written beside it. */
-  Stream<Way> withEachMember() {
+  Stream<Way> withEachMember(Relations relations) {
     var ways = Stream.<Way>builder().add(this);
     for (Subgoal subgoal : body) {
       if (subgoal instanceof Subgoal.Fold fold) {
         List<Subgoal> same = outerOf(fold).stream().map(name -> equal(name, name + "'")).toList();
-        renamed(fold.body(), "'")
+        fold.body().stream()
+            .flatMap(branch -> unfold(relations, branch, "'", List.of()).stream())
             .forEach(member -> ways.add(new Way(head, concat(body, concat(same, member)))));
       }
     }

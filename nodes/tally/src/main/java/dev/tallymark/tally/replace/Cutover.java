@@ -235,7 +235,7 @@ final class Cutover {
                 one,
                 revision.concerns(one, planner),
                 revision.objection(one, planner),
-                revision.longerWindows(one, reached, basis, planner)),
+                longerWindows(one, reached, basis)),
         findings -> {
           longerWindows = findings.stream().flatMap(one -> one.longerWindows.stream()).toList();
           var objections = new TreeMap<String, String>();
@@ -250,6 +250,19 @@ final class Cutover {
             finish(new ReplaceOutcome.CannotStart(objections));
           }
         });
+  }
+
+  /** A time that is put off for them may fall into a later version, which has other windows. */
+  private List<LongerWindow> longerWindows(Deployment program, long reached, Fleet basis) {
+    var found = new ArrayList<>(revision.longerWindows(program, reached, basis, planner));
+    for (ProgramVersion version : program.history()) {
+      if (reached != Time.NEVER
+          && reached <= version.from()
+          && version.from() <= LongerWindow.firstOfAll(found, reached).orElse(reached)) {
+        found.addAll(revision.longerWindows(program, version.from() + 1, basis, planner));
+      }
+    }
+    return found;
   }
 
   private void pollWaits(Runnable then) {

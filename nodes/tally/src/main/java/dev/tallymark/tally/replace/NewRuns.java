@@ -21,8 +21,10 @@ import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.PurgedRead;
 import dev.tallymark.node.fleet.RunLayouts;
+import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.Tenure;
+import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.RunPlanner.Stranding;
 import dev.tallymark.tally.twin.PendingRows;
@@ -91,8 +93,8 @@ record NewRuns(
   }
 
   /**
-   * Plans a run that gives no group a second total. If it lacks the facts to find the first ones, a
-   * second total is less harm than no run.
+   * Plans a run that gives no group a second total. If it lacks the facts to find the first ones,
+   * it goes without the guard, for which a change is refused unless it hands nothing over.
    */
   private <T> T guarded(
       Timeline timeline, ProgramVersion version, BiFunction<NewRuns, List<Forerunner>, T> planner) {
@@ -110,12 +112,15 @@ record NewRuns(
     } catch (Refused _) {
       T plain = planner.apply(this, List.of());
       if (stranding == Stranding.NEVER) {
-        warnings.add(
-            "`%s` may give a second total to a group that is open, since the facts of its first are gone"
-                .formatted(program.name()));
+        warnings.add(secondTotalIn(program));
       }
       return plain;
     }
+  }
+
+  static String secondTotalIn(Deployment program) {
+    return "`%s` may give a second total to a group that is open, since the facts of its first are gone"
+        .formatted(program.name());
   }
 
   private Deployment ofVersion(Timeline.Period period, long from, List<Forerunner> earlier) {
@@ -323,14 +328,31 @@ record NewRuns(
 
   private Refused unknown(String reason) {
     return new Refused(
-        "it can wait for longer than facts are kept, and may be waiting on one from before %d. Those have expired, and %s%s"
-            .formatted(firstKept(), reason, HOW_TO_GIVE_UP_WAITS));
+        "it can wait for longer than facts are kept, and may be waiting on one from before %d. Those %s, and %s%s"
+            .formatted(firstKept(), howFactsWent(), reason, HOW_TO_GIVE_UP_WAITS));
   }
 
   private Refused barredBy(ExpiredWaits.Found found, String reason) {
     return new Refused(
-        "it is still waiting on facts from before %d, which have expired, and %s. The last of those waits ends at %d, so a change can pass from then on%s"
-            .formatted(found.guards().first(), reason, found.lastDue(), HOW_TO_GIVE_UP_WAITS));
+        "it is still waiting on facts from before %d, which %s, and %s. The last of those waits ends at %d, so a change can pass from then on%s"
+            .formatted(
+                found.guards().first(),
+                howFactsWent(),
+                reason,
+                found.lastDue(),
+                HOW_TO_GIVE_UP_WAITS));
+  }
+
+  /** A site that was written off has not told its last deadlines, however long ago that was. */
+  private String howFactsWent() {
+    List<String> lost = WrittenOffSites.of(fleet).sites().stream().map(Site::depot).toList();
+    return MissingFacts.ofChange(fleet, program, Time.NEVER)
+        .filter(MissingFacts::areWrittenOff)
+        .map(missing -> "were written off with " + String.join(" and ", missing.writtenOff()))
+        .orElse(
+            lost.isEmpty()
+                ? "have expired"
+                : "have expired, or were written off with " + String.join(" and ", lost));
   }
 
   private long firstKept() {
@@ -426,7 +448,9 @@ record NewRuns(
             .withRanges(start, version.source(), version.schemaRevision(), fleet.revisions());
     whole = later(whole, bounded.equals(start) ? whole : compile.apply(bounded));
     if (firstRead(whole) >= kept
-        || !start.scope().forerunners().isEmpty()
+        // To fit a guard in would leave out rows whose own facts are kept.
+        || (!start.scope().forerunners().isEmpty()
+            && !readsAll(analyses.firstFactOfChange(version, version.from())))
         || !mayLeaveOut.getAsBoolean()) {
       return whole;
     }

@@ -3,7 +3,6 @@ package dev.tallymark.tally.replace;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.lookback.EditedReports;
-import dev.tallymark.analyzer.lookback.Forerunner;
 import dev.tallymark.analyzer.lookback.LongerWindow;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
@@ -16,7 +15,6 @@ import dev.tallymark.node.fleet.Handover;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.Time;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -186,16 +184,7 @@ public record NewSource(
   }
 
   private static Optional<String> harmTo(EditedReports reports, Deployment draft, long time) {
-    List<Forerunner> guards =
-        draft.versionRuns().stream()
-            .filter(run -> !run.isCatchUp() && run.tenure().from() == time)
-            .flatMap(run -> run.startPoint().scope().forerunners().stream().limit(1))
-            .filter(
-                last ->
-                    last.until() >= new Timeline(draft.history()).inForceAfter(time).stoppedAt())
-            .toList();
-    var again = new ArrayList<>(reports.countedAgain());
-    again.removeIf(output -> guards.stream().anyMatch(one -> one.guards(output)));
+    List<String> again = RunPlanner.unguarded(reports.countedAgain(), draft, time);
     return again.isEmpty()
         ? LongerWindow.objection(reports.longerWindows(), time, "start")
         : Optional.of(

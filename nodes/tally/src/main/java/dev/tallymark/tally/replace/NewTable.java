@@ -198,12 +198,31 @@ public record NewTable(
       boolean catchesUp = first.handover().catchesUp() && (handover || first.from() > time);
       made.set(0, first.with(Handover.asked(timeline.stopFor(first.from(), progress), catchesUp)));
     }
-    return planner.plan(
-        program,
-        timeline.with(made),
-        subject.healthy(),
-        Math.min(stopsAtProgress ? progress : subject.covered(), time),
-        with(table, fleet));
+    Fleet next = with(table, fleet);
+    RunPlanner.Verdict verdict =
+        planner.plan(
+            program,
+            timeline.with(made),
+            subject.healthy(),
+            Math.min(stopsAtProgress ? progress : subject.covered(), time),
+            next);
+    return handover && verdict instanceof RunPlanner.Draft draft
+        ? unlessCountedAgain(draft, planner.secondTotals(draft.program(), time, next))
+        : verdict;
+  }
+
+  private static RunPlanner.Verdict unlessCountedAgain(
+      RunPlanner.Draft draft, List<String> outputs) {
+    if (outputs.isEmpty()) {
+      return draft;
+    }
+    String cause =
+        draft.warnings().contains(NewRuns.secondTotalIn(draft.program()))
+            ? "the facts of its first are gone. Keep facts for its `retention_for_changes`"
+            : "its rows do not tell which window each is for. Have them show the window's end";
+    return new RunPlanner.Failure(
+        "the table moves the windows of `%s`, so a group could get a second total, and %s, or accept that with `handover=false`"
+            .formatted(String.join("` and `", outputs), cause));
   }
 
   private boolean isReadBy(Deployment run) {

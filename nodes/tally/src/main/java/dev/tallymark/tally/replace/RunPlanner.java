@@ -44,6 +44,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
@@ -375,6 +376,39 @@ final class RunPlanner {
     return new VersionAnalyses(genesis, fleet.revisions()).longerWindows(old, tables, table.from());
   }
 
+  /** The outputs in which the draft's new table from that time could give a second total. */
+  List<String> secondTotals(Deployment draft, long at, Fleet fleet) {
+    var timeline = new Timeline(draft.history());
+    if (at <= draft.requestedStart().start() || at <= draft.history().getFirst().from()) {
+      return List.of();
+    }
+    ProgramVersion old = timeline.inForceAfter(at - 1);
+    ProgramVersion next = timeline.inForceAfter(at);
+    boolean hasGiven = Math.max(old.from(), draft.requestedStart().start()) < next.stoppedAt();
+    return hasGiven && old.source().equals(next.source())
+        ? unguarded(
+            new VersionAnalyses(genesis, fleet.revisions()).atRisk(old, next.tables(), at),
+            draft,
+            at)
+        : List.of();
+  }
+
+  /** Those outputs that some run of the version from that time does not guard against the last. */
+  static List<String> unguarded(List<String> outputs, Deployment draft, long at) {
+    ProgramVersion version = new Timeline(draft.history()).inForceAfter(at);
+    List<Deployment> runs =
+        draft.versionRuns().stream()
+            .filter(run -> run.tenure().version() == version.number() && !run.isStranded())
+            .toList();
+    BiPredicate<Deployment, String> guards =
+        (run, output) ->
+            run.startPoint().scope().forerunners().stream()
+                .anyMatch(one -> one.until() >= version.stoppedAt() && one.guards(output));
+    return outputs.stream()
+        .filter(output -> !runs.stream().allMatch(run -> guards.test(run, output)))
+        .toList();
+  }
+
   /** Why the program cannot have this next version, if that could give an expired answer again. */
   Optional<Failure> repeatsExpiredAnswers(
       Deployment program, ProgramVersion next, long expiredThrough) {
@@ -431,7 +465,10 @@ final class RunPlanner {
    * fact.
    */
   OptionalLong lookBackOfChange(Deployment program, long at, Revisions revisions) {
-    return lookBackOfChange(program.history().getLast(), at, revisions);
+    ProgramVersion version = program.history().getLast();
+    return lookBackOfChange(version, at, revisions).stream()
+        .map(own -> own + new VersionAnalyses(genesis, revisions).lookBackOfGuards(version, at))
+        .findAny();
   }
 
   OptionalLong lookBackOfChange(ProgramVersion version, long at, Revisions revisions) {

@@ -5,6 +5,7 @@ import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.EditedReports;
 import dev.tallymark.analyzer.lookback.FactDeadlines;
 import dev.tallymark.analyzer.lookback.Forerunner;
+import dev.tallymark.analyzer.lookback.Forerunners;
 import dev.tallymark.analyzer.lookback.ListedLengths;
 import dev.tallymark.analyzer.lookback.LongerWindow;
 import dev.tallymark.analyzer.lookback.ReportKeys;
@@ -305,6 +306,18 @@ public final class VersionAnalyses {
             rules ->
                 ListedLengths.longerIn(rules, new VersionRules(rules.rules(), next), at, tables))
         .orElse(List.of());
+  }
+
+  /** See {@link Forerunners#atRisk}. */
+  List<String> atRisk(ProgramVersion old, SortedMap<String, String> next, long at) {
+    return ask(
+            old,
+            rules -> Forerunners.atRisk(rules, new VersionRules(rules.rules(), next), at, tables))
+        .orElse(List.of());
+  }
+
+  long lookBackOfGuards(ProgramVersion version, long at) {
+    return ask(version, rules -> Forerunners.lookBackOfGuards(rules, at, tables)).orElse(0L);
   }
 
   private Map<String, ReportKeys.Key> foundKeys(ProgramVersion version, long at) {

@@ -1,0 +1,23 @@
+# Rows caught up that nobody was waiting on, and one that was owed did not
+
+**Found by** the simulator and the checker of changes, on new seeds.
+
+| seed or test | cause | fix |
+| --- | --- | --- |
+| chain 5301786, a lost row | A row showed the times of two scans. The old rules would not have joined those, and that passed for having finished with them, although they still waited on the first | Two times count as finished only if the old rules would join them, or have finished with each |
+| `FinishedRowsTest`, a row from before the start | One rule still waited on a scan, so the rows of all rules on that scan caught up | Near the start, a way's row stays out if the same old way took that scan and had finished with it (`RowsBeforeTheStart`) |
+| chain 8100081 | A row on a tick caught up within the old look-back, if no old rule had a tick. The manual had been reworded to allow that | Such a row goes by the time that it shows. The sentence is gone, and so is the checker's leave |
+| seed 1039 | `count >= 0` was taken for a wait with no end | A threshold that holds with no member waits for nothing |
+| seed 55084 | None in the product. The old version was waiting on the scan, through a relation that a threshold counts, and the oracle did not write that relation out | It does now |
+| seed 1530876, a needless 422 | The fleet chose a time by the windows of one version, and that time fell into the next | It goes by both |
+| seed 10000539 | The reply called written-off facts expired | It names the site |
+
+**The first guess** for the lost row was to let a row pass if any of its times is still awaited. That would have given the history of every join of two scans again after a wider filter.
+
+**The checkers.** `mayBeASecondTotal` let one earlier total excuse any row within twelve hours, or with one fact in common, wherever a text had `start_of`. It now excuses only the nearest row, and not for hours or minutes. `Comparison` demanded one `version` at all nodes for streamed rows too, which the guarantees [cannot promise](m15-an-answer-changed-its-version.md). It now follows their words (seeds 7410004 and 1530246).
+
+**Tests.** Four in `FinishedRowsTest`, and `ChangesAgainstEachAloneTest.aRowOfTwoTimes…`. Two mutants.
+
+**Cost.** A row with two times has twice the rules in a catch-up. It was not timed.
+
+**What is left.** The tests go by bounds, so they let some true rows pass that no version waited on: chains 5300345, 5300184 and 5300009. In the last, a punctual fact counts as coming at the end of its lateness, and so as after the start.
