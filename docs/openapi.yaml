@@ -1140,7 +1140,7 @@ paths:
           headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Resharding'}}}
         '400': {$ref: '#/components/responses/Problem', description: 'No such number, or no such nodes.'}
-        '409': {$ref: '#/components/responses/Problem', description: 'Another resharding or a write-off is under way, or there are too few tally nodes.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'Another resharding or a write-off is under way, there are too few tally nodes, or the `programs` could never move.'}
         '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
     delete:
@@ -1159,7 +1159,7 @@ paths:
           description: 'It is going back already, or no resharding is under way.'
           headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Resharding'}}}
-        '409': {$ref: '#/components/responses/Problem', description: 'The resharding has just ended.'}
+        '409': {$ref: '#/components/responses/Problem', description: 'The resharding has just ended, or the `programs` could never move back.'}
         '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/retention:
@@ -1434,7 +1434,7 @@ components:
       type: object
       required: [type, title, status, detail]
       properties:
-        programs: {type: array, items: {type: string}, description: 'Those that keep a new version, table or retention from being made.'}
+        programs: {type: array, items: {type: string}, description: 'Those that keep a new version, table, retention or resharding from being made.'}
         reasons: {type: object, additionalProperties: {type: string}, description: 'Why each of them cannot start.'}
         written_off: {type: array, items: {type: string}, description: 'The lost depots whose facts the program would read.'}
         earliest: {$ref: '#/components/schemas/Time', description: 'The time that an answer or a progress has reached.'}

@@ -9,8 +9,6 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N57 | A pause of all the other tally nodes at once, of over 3 s, keeps a rebooted site waiting for a dead one | `RestoredSiteTest.norDoesAPauseOfTheOther…` |
 | N60 | An edit of a large state occupies a node's first thread | none |
 | N61 | A finished pickup that was due next year bars every change of a program that waits at the depots, or reads a reference as of the pickup | none |
-| N62 | A resharding beside a state is accepted, and never ends | `ReshardingTest.aReshardingThatIsAccepted…` |
-| N62 | A resharding leaves one node's progress behind, and `waves` stops both twins of a shard | none. Both are races |
 | N64 | `why` refuses a parcel with no alert as `too-large` | `WhyOfTheRoomsAlertTest` |
 | N41 | Answers wait for depots or streams that they do not need | `CrowdedPaceTest.andSoItDoesWithNoRoomAtAll`, three in `NeedlessWaitsTest`, and `CatchUpTest.norDoesASealedRowWait…`, which were there already |
 | M24 | The seal of a tuple that holds gets 410 | `SealsOfTuplesTest` |

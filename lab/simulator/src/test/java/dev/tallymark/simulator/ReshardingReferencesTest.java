@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.RunToMove;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -62,6 +64,32 @@ class ReshardingReferencesTest {
 
     fleet.close(200 * HOUR, "d000", "d001", OFFICE);
     assertThat(fleet.nodes.answers("t1", reader)).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  /** The depots have no new facts to let go, so the purge runs ahead of their expiry. */
+  @Test
+  void aReaderThatLagsBehindThePurgeIsNotCalledBlocked() {
+    var fleet =
+        new OfficeFleet(Language.schema(new Source("schema", SCHEMA)).orElseThrow(), 1, 2, 2, 1)
+            .withOffice();
+    fleet.change("tier", false, "d000", 0L, "silver");
+    fleet.deploy("o", RULE);
+    fleet.retain(8 * HOUR);
+    play(fleet, 10);
+    play(fleet, 20);
+    play(fleet, 30);
+    fleet.nodes.world.network().lose(one -> one.topic() == Topic.FLOW);
+    fleet.change("tier", false, "d000", 150 * HOUR, "gold");
+    fleet.close(200 * HOUR, "d000", "d001", OFFICE);
+    fleet.nodes.world.run(25_000);
+    assertThat(fleet.purgedThrough())
+        .isGreaterThan(fleet.nodes.catalog.fleet().retention().expiredThrough() + 100 * HOUR);
+
+    fleet.nodes.catalog.apply(new Change.Reshard(Collections.nCopies(2, List.of("t0", "t1"))));
+    fleet.nodes.world.run(20_000);
+    assertThat(fleet.nodes.tally("t0").node().runsToMove())
+        .map(RunToMove::step)
+        .containsExactly(RunToMove.Step.GATHERING);
   }
 
   /** Of the four parcels of each round, one is cancelled and one is done. */

@@ -37,6 +37,7 @@ import dev.tallymark.tally.RunToMove;
 import dev.tallymark.tally.RunToMove.Step;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.copy.TwinStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +65,14 @@ class ReshardingTest {
       .decl alone(parcel: symbol, route: symbol, at: time)
       alone(p, r, t) :- scan{parcel: p, route: r, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 1ms }.
       routes(r, w, n) :- alone(_, r, t), w = bucket(t, 1h), n = count : { alone(_, r, u), bucket(u, 1h) = w }.
+      """;
+
+  private static final String HELD =
+      """
+      .state held(parcel: symbol)
+      .output held
+      +held(p) @ t :- scan{parcel: p, at: t, status: "arrive"}.
+      -held(p) @ t :- scan{parcel: p, at: t, status: "delivered"}.
       """;
 
   private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 1);
@@ -173,33 +182,93 @@ class ReshardingTest {
     assertThat(fleet.tally("t2").node().runsToMove())
         .singleElement()
         .satisfies(run -> assertThat(run.detail()).contains("without a bound", "have expired"));
+    assertThat(fleet.tally("t2").node().warning()).get().asString().contains("cannot move");
 
     fleet.catalog.apply(new Change.RemoveProgram(program.origin()));
     awaitEnd();
   }
 
-  /** A refusal at the start would do as well as moving it. */
   @Test
-  @KnownBug("the old shards")
-  void aReshardingThatIsAcceptedBesideAStateEndsThoughFactsHaveExpired() {
+  void onlyTheProgramsThatCouldNeverMoveBarAResharding() {
     keepFactsForTwoHours();
+    deployMissing();
+    deploy("held", HELD);
     deploy(
-        "held",
+        "due",
         """
-        .state held(parcel: symbol)
-        .output held
-        +held(p) @ t :- scan{parcel: p, at: t, status: "arrive"}.
-        -held(p) @ t :- scan{parcel: p, at: t, status: "delivered"}.
-        """);
+        .decl due(parcel: symbol, due: time)
+        .output due
+        due(p, d) :- scan{parcel: p, status: "pickup", due: d, at: t},
+                     !{ scan{parcel: p, status: "delivered", at: u}, t <= u, u <= d }.
+        """,
+        LocalWork.ALL_ON_SHARDS);
+    assertThat(immovable()).isEmpty();
     loseAParcel(EARLY);
     fleet.world.run(45_000);
     assertThat(catalog().retention().expiredThrough()).isPositive();
-    begin(TWO);
-    loseAParcel(LATE);
-    loseAParcel(LAST);
-    fleet.world.run(90_000);
 
-    assertThat(catalog().generations().leaving()).as("the old shards").isEmpty();
+    assertThat(immovable()).containsExactly("held");
+  }
+
+  @Test
+  void noFactExpiresThatAProgramNeedsInOrderToMove() {
+    keepFactsForTwoHours();
+    Deployment held = deploy("held", HELD);
+    Runnable mend = loseFromDepotsToNewShards(_ -> true);
+    fleet.close(0, "d000", "d001");
+    begin(TWO);
+    loseAParcel(EARLY);
+    fleet.world.run(45_000);
+    assertThat(fleet.catalog.apply(new Change.EndPreviousRun(held.id())))
+        .isEqualTo(Catalog.Outcome.CHANGED);
+
+    mend.run();
+    awaitEnd();
+    assertThat(catalog().retention().expiredThrough()).isPositive();
+    assertThat(fleet.answers("t2", held)).containsExactly(List.of("early", 1L, "insert"));
+  }
+
+  @Test
+  void aStateThatCameDuringAReshardingBarsTheWayBack() {
+    keepFactsForTwoHours();
+    deployMissing();
+    fleet.scan("open", "d000", 10 * HOUR, "arrive");
+    loseAParcel(EARLY);
+    fleet.world.run(45_000);
+    begin(TWO);
+    fleet.catalog.apply(new Change.AddProgram("held", HELD, 25 * HOUR, true));
+    fleet.settle();
+    assertThat(immovable()).isEmpty();
+    fleet.scan("late", "d000", 26 * HOUR, "arrive");
+    fleet.close(30 * HOUR, "d000", "d001");
+    fleet.world.run(45_000);
+
+    assertThat(steps()).containsExactly(Step.GATHERING);
+    assertThat(immovable()).containsExactly("held");
+  }
+
+  /** t2 hears of a close only from the new shards, and before they take over. */
+  @Test
+  void aProgressThatOnlyTheSuccessorHasToldCountsOnceThatTakesOver() {
+    Deployment program = deployMissing();
+    loseAParcel(EARLY);
+    Runnable mend = loseFromDepotsToNewShards("t0"::equals);
+    begin(TWO);
+    fleet
+        .world
+        .network()
+        .lose(
+            one ->
+                one.to().equals("t2")
+                    && routeOf(one)
+                        .filter(route -> route.lane().generation().isFounding())
+                        .isPresent());
+    fleet.close(30 * HOUR, "d000", "d001");
+    fleet.settle();
+
+    mend.run();
+    awaitEnd();
+    assertThat(fleet.progressOf("t2", program)).isEqualTo(30 * HOUR);
   }
 
   @Test
@@ -456,6 +525,13 @@ class ReshardingTest {
 
   private List<Step> steps() {
     return fleet.tally("t2").node().runsToMove().stream().map(RunToMove::step).toList();
+  }
+
+  private List<String> immovable() {
+    var found = new ArrayList<List<String>>();
+    fleet.tally("t2").call(node -> node.findImmovable(found::add));
+    fleet.settle();
+    return found.getFirst();
   }
 
   private void begin(List<List<String>> shards) {

@@ -3,6 +3,7 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.engine.Values;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A subscriber changes nodes more often than a burst of answers with one time takes to read. */
@@ -105,6 +107,36 @@ class RestlessSubscriberTest {
   @Test
   void alsoWithOneAnswerAConnection() {
     readABurstInConnectionsOf(1);
+  }
+
+  @Test
+  void andWithAFilterThatDropsThousandsInARow() {
+    Deployment seen =
+        fleet.deploy("seen", ".decl seen(p: symbol) .output seen seen(p) :- scan{parcel: p}.");
+    fleet.scan("ahead", "d000", 2 * HOUR, "out");
+    fleet.close(HOUR, "d000");
+    fleet.settle();
+    readSome("t0", seen);
+    for (String kind : List.of("other", "mine")) {
+      int count = kind.equals("mine") ? 20 : 1_100;
+      fleet.scans(
+          IntStream.range(0, count).mapToObj(i -> kind + i).toList(), "d000", 3 * HOUR, "out");
+      fleet.settle();
+    }
+
+    for (int connection = 0; connection < 20; connection++) {
+      Tally.Subscription mine = fleet.tally("t0").node().subscribe(seen, cursor, () -> {});
+      mine.select((_, row) -> Values.decode(row).getFirst().toString().startsWith("mine"));
+      take(
+          Stream.generate(() -> mine.poll(100))
+              .limit(100)
+              .flatMap(List::stream)
+              .filter(Tally.Answer.class::isInstance)
+              .limit(1)
+              .toList());
+      mine.cancel();
+    }
+    assertThat(rows).hasSize(21).allMatch(row -> !row.getFirst().toString().startsWith("other"));
   }
 
   private void readABurstInConnectionsOf(int aConnection) {

@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.Resharding;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.RetentionTime;
 import dev.tallymark.seal.In;
@@ -74,7 +75,8 @@ public final class Catalogs {
   /**
    * The retention's floor never falls, and no program can read below it. So a depot whose closes
    * are far ahead of the time of day, by a wrong unit or a wrong clock, must not raise it. Its
-   * request goes unanswered, and its facts expire as the other depots raise the floor.
+   * request goes unanswered, and its facts expire as the other depots raise the floor. A depot may
+   * also not have heard of a resharding yet.
    */
   private static boolean isPlausible(
       Message.Request request, Host host, Genesis genesis, Fleet fleet) {
@@ -83,7 +85,8 @@ public final class Catalogs {
     }
     long now = host.clock().wallMillis();
     boolean byWall = ClosingClock.allowanceOf(fleet, genesis).isPresent();
-    if (expire.through() >= RetentionTime.of(fleet, byWall, now)) {
+    if (expire.through() >= RetentionTime.of(fleet, byWall, now)
+        || Resharding.isHinderedBy(expire, fleet)) {
       return false;
     }
     return genesis.closeAllowanceMillis().isPresent() || byWall

@@ -11,6 +11,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Lane;
+import dev.tallymark.node.fleet.Resharding;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.RetentionTime;
 import dev.tallymark.node.fleet.SiteCloses;
@@ -309,6 +310,10 @@ final class Reaper {
   }
 
   void propose(Change change, int depots) {
+    if (change instanceof Change.Expire expiry
+        && Resharding.isHinderedBy(expiry, catalog.current())) {
+      return;
+    }
     if (host.random().nextInt(depots) < PROPOSERS && proposing.add(change.getClass())) {
       catalog.propose(change, _ -> proposing.remove(change.getClass()));
     }

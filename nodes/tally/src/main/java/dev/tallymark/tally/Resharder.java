@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -68,6 +69,7 @@ final class Resharder {
   private final Predicate<Priority> hasCaughtUp;
   private final Takeovers takeovers;
   private final Workers planners;
+  private final ImmovablePrograms immovable;
   private final Alarm look;
 
   // By the ids of runs.
@@ -97,6 +99,7 @@ final class Resharder {
     this.hasCaughtUp = hasCaughtUp;
     takeovers = new Takeovers(host.clock(), catalog, answers, replacements);
     planners = new Workers(host, "reshard");
+    immovable = new ImmovablePrograms(genesis, catalog, answers, replacements, planners);
     look = new Alarm(host.clock(), this::look);
   }
 
@@ -108,8 +111,34 @@ final class Resharder {
     }
   }
 
+  /** See {@link Tally#findImmovable}. */
+  void findImmovable(Consumer<List<String>> done) {
+    Generation present = catalog.current().generation();
+    immovable.find(
+        present::equals,
+        here -> {
+          if (here.isEmpty()) {
+            done.accept(here);
+          } else {
+            // If neither way can end, the operator may choose.
+            immovable.find(
+                other -> !other.equals(present),
+                there -> done.accept(there.isEmpty() ? here : List.of()));
+          }
+        });
+  }
+
   List<RunToMove> runsToMove() {
     return leavingRuns(catalog.current()).stream().map(this::describe).toList();
+  }
+
+  /** Health takes no token, so it names no program. */
+  Optional<String> warning() {
+    return catalog.current().generations().leaving().isEmpty()
+            || runsToMove().stream().noneMatch(one -> one.step() == Step.BLOCKED)
+        ? Optional.empty()
+        : Optional.of(
+            "the resharding waits for a program that cannot move; `tallymark reshard` says what to do");
   }
 
   private RunToMove describe(Deployment run) {

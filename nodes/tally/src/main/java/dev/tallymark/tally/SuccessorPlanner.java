@@ -50,8 +50,11 @@ record SuccessorPlanner(Genesis genesis, Fleet fleet) {
     }
     long margin =
         missing.areWrittenOff() ? 0 : fleet.retention().factsMillis().orElse(0) / PART_OF_RETENTION;
-    long lost =
-        Math.clamp(missing.through(), -LookBack.LAST_CLOCK, LookBack.LAST_CLOCK - margin) + margin;
+    // References may have been purged further than facts have expired.
+    long gone =
+        Math.max(
+            missing.through(), fleet.retention().goneThrough(run.firstRead() != Time.FOR_EVER));
+    long lost = Math.clamp(gone, -LookBack.LAST_CLOCK, LookBack.LAST_CLOCK - margin) + margin;
     var start = new AtomicLong();
     new StartSearch(
             lost,
@@ -60,14 +63,15 @@ record SuccessorPlanner(Genesis genesis, Fleet fleet) {
                     from(run, tried).map(SuccessorPlanner::firstRead).orElse(Time.NEVER)),
             start::set)
         .run();
-    return from(run, Math.max(start.get(), progress))
-        .filter(later -> missing(run, later).isEmpty())
-        .<Verdict>map(Plan::new)
-        .orElseGet(
-            () ->
-                new Blocked(
-                    "its rules look back without a bound, and facts %s. If it only waits for each fact's own deadline, resume it, which makes a new version. Otherwise replace it or remove it"
-                        .formatted(missing.describe())));
+    if (!(from(run, Math.max(start.get(), progress)).orElse(null)
+        instanceof CompiledProgram later)) {
+      return UNPLANNABLE;
+    }
+    return missing(run, later).isEmpty()
+        ? new Plan(later)
+        : new Blocked(
+            "its rules look back without a bound, and facts %s. If it only waits for each fact's own deadline, resume it, which makes a new version. Otherwise replace it or remove it"
+                .formatted(missing.describe()));
   }
 
   private Optional<MissingFacts> missing(Deployment run, CompiledProgram plan) {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -53,11 +54,7 @@ public interface Tally {
       String cursor,
       int version,
       boolean catchUp)
-      implements Event {
-    public Answer withCursor(String other) {
-      return new Answer(relation, values, stamp, need, seal, other, version, catchUp);
-    }
-  }
+      implements Event {}
 
   /** Answers that several subscribers may be given, so that their text is made only once. */
   final class SharedAnswers {
@@ -119,9 +116,15 @@ public interface Tally {
 
     /**
      * Says, before the first poll, that only the answers of this output that begin with this value
-     * are wanted. Others may then be left out, so the caller must still filter.
+     * are wanted. That only saves reading, so the caller must still {@link #select} them.
      */
     default void narrow(String relation, Term firstValue) {}
+
+    /**
+     * Says, before the first poll, which rows of which outputs are wanted. The others are left out
+     * here, so that they take none of the few cursors with them.
+     */
+    default void select(BiPredicate<Relation, byte[]> isWanted) {}
 
     /**
      * Runs the task, perhaps at once, when all that has been polled would outlive a power cut. Only
@@ -405,6 +408,14 @@ public interface Tally {
    */
   default OptionalLong timeOfDay(long own) {
     return OptionalLong.of(own);
+  }
+
+  /**
+   * Names the programs that could never leave the current shards, and so bar a resharding, or the
+   * turning of one that could end as it is.
+   */
+  default void findImmovable(Consumer<List<String>> done) {
+    done.accept(List.of());
   }
 
   /** The runs that a resharding has yet to move, as this node sees them. */

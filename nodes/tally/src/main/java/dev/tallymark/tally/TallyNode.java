@@ -520,6 +520,11 @@ public final class TallyNode implements Tally {
   }
 
   @Override
+  public void findImmovable(Consumer<List<String>> done) {
+    resharder.findImmovable(done);
+  }
+
+  @Override
   public List<RunToMove> runsToMove() {
     return resharder.runsToMove();
   }
@@ -536,7 +541,7 @@ public final class TallyNode implements Tally {
 
   @Override
   public Optional<String> warning() {
-    return shardWarning().or(isolation::warning).or(standby::warning);
+    return shardWarning().or(isolation::warning).or(standby::warning).or(resharder::warning);
   }
 
   private Optional<String> shardWarning() {

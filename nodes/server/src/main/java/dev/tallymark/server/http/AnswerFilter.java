@@ -10,7 +10,6 @@ import dev.tallymark.server.Json;
 import dev.tallymark.tally.Tally;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -92,8 +91,9 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
         where.stream().map(it -> condition(relation, it, exchange.timeRule())).toList());
   }
 
-  /** Lets the subscription use its index, if the first column must equal some value. */
+  /** The subscription can use its index, if the first column must equal some value. */
   void narrow(Tally.Subscription subscription) {
+    subscription.select(this::passes);
     firstValue().ifPresent(first -> subscription.narrow(relation.orElseThrow(), first));
   }
 
@@ -104,34 +104,19 @@ record AnswerFilter(Optional<String> relation, List<Condition> conditions) {
         .findFirst();
   }
 
-  /** Few answers may have a cursor, so one that is left out gives its own to the answer before. */
-  List<Tally.Event> select(List<Tally.Event> events) {
-    if (relation.isEmpty()) {
-      return events;
-    }
-    var selected = new ArrayList<Tally.Event>();
-    for (Tally.Event event : events) {
-      if (passes(event)) {
-        selected.add(event);
-      } else if (!event.cursor().isEmpty()
-          && !selected.isEmpty()
-          && selected.getLast() instanceof Tally.Answer last
-          && last.cursor().isEmpty()) {
-        selected.set(selected.size() - 1, last.withCursor(event.cursor()));
-      }
-    }
-    return selected;
-  }
-
   /** Every event that is no answer passes. */
   boolean passes(Tally.Event event) {
-    if (relation.isEmpty() || !(event instanceof Tally.Answer answer)) {
+    return !(event instanceof Tally.Answer answer) || passes(answer.relation(), answer.values());
+  }
+
+  private boolean passes(Relation output, byte[] values) {
+    if (relation.isEmpty()) {
       return true;
     }
-    if (!answer.relation().name().equals(relation.get())) {
+    if (!output.name().equals(relation.get())) {
       return false;
     }
-    List<Object> row = Values.decode(answer.values());
+    List<Object> row = Values.decode(values);
     return conditions.stream().allMatch(condition -> condition.holds(row));
   }
 

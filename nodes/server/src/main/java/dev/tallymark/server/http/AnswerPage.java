@@ -26,7 +26,6 @@ final class AnswerPage {
   private final Schema schema;
   private final long since;
   private final int limit;
-  private final AnswerFilter filter;
   private final Tally.Subscription subscription;
   private final List<Tally.Answer> answers = new ArrayList<>();
   private final ObjectNode rest = Json.object();
@@ -42,7 +41,6 @@ final class AnswerPage {
   AnswerPage(Session<Tally> session, Schema schema, Deployment program, AnswerFilter filter) {
     this.session = session;
     this.schema = schema;
-    this.filter = filter;
     Exchange exchange = session.exchange();
     since = program.startPoint().since().orElse(0);
     limit = limitOf(exchange);
@@ -73,7 +71,7 @@ final class AnswerPage {
             MAX_BYTES / nameBytes,
             1,
             Math.min(limit - answers.size(), Tally.Subscription.EVENTS_A_POLL));
-    session.ask(_ -> subscription.poll(wanted)).stream().filter(filter::passes).forEach(this::take);
+    session.ask(_ -> subscription.poll(wanted)).forEach(this::take);
     session.exchange().holdForReply(heapBytes);
     // This is asked first, so that a last page counts no answer that came after it.
     rest.put("node_answers", session.<Long>ask(_ -> subscription.logLength()));

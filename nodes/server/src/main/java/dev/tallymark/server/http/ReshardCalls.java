@@ -22,6 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The number of shards. The tally nodes see a change through by themselves. */
 record ReshardCalls(Supervisor<Tally> supervisor, Bodies bodies) {
   private static final int MAX_BYTES = 64 << 10;
+  private static final int NAMED = 20;
 
   void get(Exchange exchange) {
     var session = new Session<>(exchange, supervisor);
@@ -53,7 +54,7 @@ record ReshardCalls(Supervisor<Tally> supervisor, Bodies bodies) {
           if (held.leaving().isEmpty() || held.isCancelled()) {
             reply(session, 200);
           } else {
-            propose(session, new Change.TurnResharding(held.leaving().get()));
+            leaveTheShards(session, new Change.TurnResharding(held.leaving().get()));
           }
         });
   }
@@ -61,7 +62,8 @@ record ReshardCalls(Supervisor<Tally> supervisor, Bodies bodies) {
   private static void reshard(Session<Tally> session, int count, JsonNode twins) {
     Fleet fleet = fleet(session);
     if (count == fleet.generations().leavingShards().size()) {
-      propose(session, new Change.TurnResharding(fleet.generations().leaving().orElseThrow()));
+      leaveTheShards(
+          session, new Change.TurnResharding(fleet.generations().leaving().orElseThrow()));
       return;
     }
     if (count != fleet.shards().size()
@@ -83,7 +85,30 @@ record ReshardCalls(Supervisor<Tally> supervisor, Bodies bodies) {
           400,
           "`twins` has a list for each shard, with two different tally nodes of this fleet (see GET /v1/tallies).");
     }
-    propose(session, new Change.Reshard(shards));
+    if (count == fleet.shards().size() || fleet.generations().leaving().isPresent()) {
+      propose(session, new Change.Reshard(shards));
+    } else {
+      leaveTheShards(session, new Change.Reshard(shards));
+    }
+  }
+
+  private static void leaveTheShards(Session<Tally> session, Change change) {
+    session.<List<String>>await(
+        (machines, done) -> machines.role().findImmovable(done),
+        names -> {
+          if (!names.isEmpty()) {
+            throw new Problem(
+                    409,
+                    "These programs could never move to other shards, since they look back without a bound to facts that are gone: %s%s. Delete them first, and deploy them again afterwards with a `since`. Nothing was done."
+                        .formatted(
+                            String.join(", ", names.stream().limit(NAMED).toList()),
+                            names.size() > NAMED
+                                ? " and %d more".formatted(names.size() - NAMED)
+                                : ""))
+                .with("programs", Json.tree(names));
+          }
+          propose(session, change);
+        });
   }
 
   private static List<List<String>> inTurn(int count, List<String> nodes) {

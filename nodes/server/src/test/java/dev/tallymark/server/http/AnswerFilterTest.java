@@ -3,17 +3,12 @@ package dev.tallymark.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tallymark.engine.Values;
 import dev.tallymark.input.TimeRule;
 import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Type;
-import dev.tallymark.seal.Need;
-import dev.tallymark.tally.Tally;
 import java.util.List;
-import java.util.Optional;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -90,27 +85,5 @@ class AnswerFilterTest {
             AnswerFilter.condition(WEIGHTS, "grams" + operator + "100", TimeRule.UNKNOWN)
                 .holds(row))
         .isEqualTo(operator.equals("!="));
-  }
-
-  @Test
-  void theCursorOfAnAnswerThatIsLeftOutGoesToTheOneBefore() {
-    var filter =
-        new AnswerFilter(
-            Optional.of(ROUTES.name()),
-            List.of(AnswerFilter.condition(ROUTES, "route=Bern", TimeRule.UNKNOWN)));
-    List<Tally.Event> events =
-        List.of(
-            answer("Bern", "1"),
-            answer("Chur", "2"),
-            answer("Bern", ""),
-            answer("Chur", "4"),
-            answer("Bern", ""));
-
-    assertThat(filter.select(events)).map(Tally.Event::cursor).containsExactly("1", "4", "");
-  }
-
-  private static Tally.Answer answer(String route, String cursor) {
-    byte[] row = Values.encode(List.of(route));
-    return new Tally.Answer(ROUTES, row, 0, Need.NOTHING, Optional.empty(), cursor, 1, false);
   }
 }

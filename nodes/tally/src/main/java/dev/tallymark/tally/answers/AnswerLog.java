@@ -134,6 +134,7 @@ final class AnswerLog {
   private List<LastChance> chances = List.of();
 
   private final Alarm releasing;
+  private final Alarm recounting;
   private final Alarm syncingAhead;
 
   private final AnswerWriter writer;
@@ -188,6 +189,7 @@ final class AnswerLog {
     gate = new VersionGate(this, disk, this::keyOf);
     differences = new StateDifferences(this, disk, this::keyOf);
     releasing = writer.alarm(this::giveParkedAnswers);
+    recounting = writer.alarm(this::recount);
     syncingAhead = writer.alarm(this::syncAhead);
 
     expiredThrough =
@@ -284,6 +286,16 @@ final class AnswerLog {
   private void findGaps() {
     coverage = program.map(it -> new RunCoverage(it, intact));
     resumedFrom = coverage.map(RunCoverage::endOfLastGap).orElse(Time.NEVER);
+    recounting.within(0);
+  }
+
+  /**
+   * What a run has reached may count only now, as a successor's does, and it says that only once.
+   */
+  private void recount() {
+    if (!removed && !reachedByRun.isEmpty()) {
+      progressed(progress());
+    }
   }
 
   /** The one whose rows this run gives again, if any. */

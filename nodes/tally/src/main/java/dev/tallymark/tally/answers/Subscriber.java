@@ -1,6 +1,7 @@
 package dev.tallymark.tally.answers;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Need;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,10 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   /** How many answers it has been given, counted up to {@link #ANSWERS_A_LONG_CURSOR}. */
   private int given;
 
+  /** The position after the last answer that it was given. */
+  private long afterGiven;
+
+  private BiPredicate<Relation, byte[]> isWanted = (_, _) -> true;
   private boolean cancelled;
   private long positionWhenTold;
   private long position;
@@ -97,6 +103,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
     // What it had since its last progress is read again, unsent, for the next progress to name.
     position = sent - Math.min(here.map(Bookmark.Place::fresh).orElse(0L), MAX_READ_AGAIN);
     positionWhenTold = position;
+    afterGiven = sent;
     log.countSubscribers(1);
   }
 
@@ -109,6 +116,11 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
               : (Object) ((Term.Numeric) firstValue).bits();
       search = log.search(relation, Values.encode(List.of(value)), position);
     }
+  }
+
+  @Override
+  public void select(BiPredicate<Relation, byte[]> wanted) {
+    isWanted = wanted;
   }
 
   @Override
@@ -184,14 +196,17 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       if ((had == Time.NEVER || covered > had)
           && !log.hasExpired(stored)
           && ahead.add(read, i, covered, progress)
-          && stored.position() >= sent) {
+          && stored.position() >= sent
+          && isWanted.test(stored.relation(), stored.tuple().values())) {
         wanted.add(stored);
       }
     }
     position = read.end();
     summed = position;
     sum = all.getLast().sum();
-    if (wanted.size() == all.size() && events.isEmpty()) {
+    if (wanted.size() == all.size()
+        && events.isEmpty()
+        && (named.isEmpty() || afterGiven == all.getFirst().position())) {
       var view =
           new View(
               positionWhenTold,
@@ -206,6 +221,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       events.addAll(answersOf(wanted));
     }
     given = Math.min(given + wanted.size(), ANSWERS_A_LONG_CURSOR);
+    afterGiven = wanted.isEmpty() ? afterGiven : wanted.getLast().position() + 1;
   }
 
   @Override
@@ -313,12 +329,19 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
 
   private List<Tally.Answer> answersOf(List<AnswerLog.Stored> stored) {
     return IntStream.range(0, stored.size())
-        .mapToObj(i -> answerOf(stored.get(i), given + i + 1))
+        .mapToObj(
+            i ->
+                answerOf(
+                    stored.get(i),
+                    given + i + 1,
+                    i == 0 ? afterGiven : stored.get(i - 1).position() + 1))
         .toList();
   }
 
-  /** It is the connection's answer of this number, from 1. */
-  private Tally.Answer answerOf(AnswerLog.Stored stored, int number) {
+  /**
+   * It is the connection's answer of this number, from 1, and the last one ended at {@code before}.
+   */
+  private Tally.Answer answerOf(AnswerLog.Stored stored, int number, long before) {
     Need need = stored.tuple().need();
     Optional<String> seal =
         need.parts().isEmpty()
@@ -328,7 +351,7 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
                     .encode());
     long after = stored.position() + 1;
     boolean isDue =
-        after % ANSWERS_A_LONG_CURSOR == 0
+        after / ANSWERS_A_LONG_CURSOR > before / ANSWERS_A_LONG_CURSOR
             || (number < ANSWERS_A_LONG_CURSOR && Integer.bitCount(number) == 1);
     String cursor = named.isEmpty() || isDue ? cursorAt(after, stored.sum()) : "";
     return new Tally.Answer(

@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.EarlierFaults;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.OldTables;
 import dev.tallymark.node.fleet.PlanBodies;
 import dev.tallymark.node.fleet.Planned;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -387,6 +389,19 @@ public final class Replacements {
                   : RetentionForChanges.Expiry.BARS_CHANGES);
         },
         found -> done.accept(found.getFirst()));
+  }
+
+  /** For any thread: whether a new version could go on without the facts that are gone. */
+  public BooleanSupplier testOfChanges(Deployment program, Fleet fleet) {
+    long kept = MissingFacts.firstKept(fleet, program);
+    long reached = Math.max(progress(program), Math.max(kept, context.answers().timeOfDay()));
+    long now = Math.min(reached, LookBack.LAST_CLOCK);
+    return () ->
+        new RunPlanner(context.genesis())
+                .lookBackOfChange(program, now, fleet.revisions())
+                .isPresent()
+            || new WaitsPoll(context, fleet).outlook(program, now, kept)
+                != RetentionForChanges.Expiry.BARS_CHANGES;
   }
 
   private void goBack(

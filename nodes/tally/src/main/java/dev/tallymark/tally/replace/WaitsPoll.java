@@ -93,14 +93,17 @@ public final class WaitsPoll {
   /** What a change at that time could do, under the present retention. On any thread. */
   RetentionForChanges.Expiry outlook(Deployment program, long now) {
     OptionalLong kept = fleet.retention().factsMillis();
-    if (kept.isEmpty()) {
-      return RetentionForChanges.Expiry.BARS_CHANGES;
-    }
+    return kept.isEmpty()
+        ? RetentionForChanges.Expiry.BARS_CHANGES
+        : outlook(program, now, now + 1 - kept.getAsLong());
+  }
+
+  /** The same, with the facts from {@code firstKept} on. */
+  RetentionForChanges.Expiry outlook(Deployment program, long now, long firstKept) {
     LongFunction<Optional<ExpiredWaits>> ifAllAreDueAt =
         due -> {
           FactDeadlines deadlines = (_, _, _) -> due;
-          var asked =
-              new Asked(program, now + 1 - kept.getAsLong(), now, false, Optional.of(deadlines));
+          var asked = new Asked(program, firstKept, now, false, Optional.of(deadlines));
           return inquiryOf(asked, Optional.empty()).clear;
         };
     if (ifAllAreDueAt.apply(Time.FOR_EVER).isEmpty()) {

@@ -32,6 +32,30 @@ public final class Resharding {
     return lost.newest().filter(last -> last.round() > successor.id()).isPresent();
   }
 
+  /** Whether new shards must work the run's state out from facts. */
+  public static boolean needsHistory(Deployment run) {
+    return !QuestionName.isQuestion(run.name())
+        && !run.isStranded()
+        && run.options().suspension().isEmpty();
+  }
+
+  /**
+   * Whether the expiry would take the first of the facts that a run has read which has yet to move.
+   * It might then never move. Those who propose and admit an expiry ask this, and not the
+   * transition, since a stored log must replay as it did.
+   */
+  public static boolean isHinderedBy(Change.Expire expiry, Fleet fleet) {
+    return fleet.generations().leaving().isPresent()
+        && fleet
+            .restartable()
+            .filter(run -> !run.generation().equals(fleet.generation()) && needsHistory(run))
+            .filter(
+                run ->
+                    run.firstRead() <= expiry.through()
+                        || (!expiry.onlyPurges() && run.since() <= expiry.through()))
+            .anyMatch(run -> MissingFacts.ofRun(fleet, run).isEmpty());
+  }
+
   static Transition begin(Fleet fleet, List<List<String>> shards) {
     if (shards.size() == fleet.shards().size()) {
       return unchanged(fleet, true);
