@@ -50,6 +50,7 @@ public final class FakeDisk {
   private Consumer<Batch> observer = _ -> {};
   private long written;
   private long syncs;
+  private long reads;
   private long stallMillis;
   private long stalledMillis;
   private long lastSyncEnds;
@@ -277,6 +278,11 @@ public final class FakeDisk {
   }
 
   /** Makes a copy stand for the disk of another machine, which never went back in time. */
+  /** How many gets and scans it has served. */
+  public long reads() {
+    return reads;
+  }
+
   public void markCurrent() {
     knownToBeCurrent = true;
   }
@@ -382,6 +388,7 @@ public final class FakeDisk {
 
       @Override
       public byte @Nullable [] get(byte[] key) {
+        reads++;
         byte[] value = items.get(key);
         checkReadable(value == null ? Stream.empty() : Stream.of(key));
         return value == null ? null : value.clone();
@@ -389,6 +396,7 @@ public final class FakeDisk {
 
       @Override
       public List<Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
+        reads++;
         List<Item> found = first(range(from, to), maxItems, maxBytes);
         checkReadable(found.stream().map(Item::key));
         return found;

@@ -42,7 +42,11 @@ final class AnswerWriter {
   final DeliveryQueue deliveries;
   final LaterIndex laterIndex;
   final Stretches stretches;
-  final Recent recent = new Recent();
+  final Recent recent = new Recent(Recent.GENERATION_BYTES);
+
+  /** For {@link RepeatReadAhead}. They are apart, so that they displace no new answers. */
+  final Recent readAhead = new Recent(Recent.GENERATION_BYTES / 2);
+
   final Sightings.Allowance allowance = new Sightings.Allowance(FILTER_BYTES);
 
   /** The origins of the logs whose programs are suspended. */

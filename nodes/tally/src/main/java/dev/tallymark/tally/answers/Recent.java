@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * since as objects they would lengthen every pause of the collector.
  */
 final class Recent {
-  private static final int GENERATION_BYTES = 8 << 20;
+  static final int GENERATION_BYTES = 8 << 20;
 
   /** The stamp with which an answer first came, and the position that it would have got. */
   record Arrival(long stamp, long position) {}
@@ -74,9 +74,14 @@ final class Recent {
     }
   }
 
+  private final int generationBytes;
   private Generation young = new Generation();
   private Generation old = new Generation();
   private long generation;
+
+  Recent(int generationBytes) {
+    this.generationBytes = generationBytes;
+  }
 
   long generation() {
     return generation;
@@ -96,7 +101,7 @@ final class Recent {
 
   /** It must not be among them yet. */
   void add(byte[] identity, long hash, Arrival arrival) {
-    if (young.texts.position() + identity.length + ARRIVAL_BYTES > GENERATION_BYTES) {
+    if (young.texts.position() + identity.length + ARRIVAL_BYTES > generationBytes) {
       Generation spare = old;
       old = young;
       young = spare;

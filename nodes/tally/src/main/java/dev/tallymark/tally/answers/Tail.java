@@ -51,6 +51,7 @@ final class Tail {
   private final StoredAnswers stored;
   private final Sightings sightings;
   private final UnindexedCopies copies;
+  private final RepeatReadAhead readAhead;
   private final List<Milestone> milestones = new ArrayList<>();
   private List<Fresh> fresh = new ArrayList<>();
 
@@ -90,6 +91,7 @@ final class Tail {
     identities = keyOf.apply(AnswerLog.BY_IDENTITY).toBytes();
     stored = new StoredAnswers(writer.disk, keyOf.apply(AnswerLog.BY_POSITION).toBytes());
     copies = new UnindexedCopies(writer.disk, keyOf.apply(AnswerLog.COPIES).toBytes());
+    readAhead = new RepeatReadAhead(stored, this::identityOf, writer.readAhead);
     long latest = Time.NEVER;
     long indexed = 0;
     if (writer.disk.get(keyOf.apply(AnswerLog.LENGTH).toBytes()) instanceof byte[] saved) {
@@ -177,10 +179,10 @@ final class Tail {
       return false;
     }
     long date = Sightings.dateOf(relation, tuple.values());
-    writer.recent.add(identity, hash, new Recent.Arrival(tuple.stamp(), length));
     if (isStored(identity, hash, date)) {
       return false;
     }
+    writer.recent.add(identity, hash, new Recent.Arrival(tuple.stamp(), length));
     sightings.add(hash, date);
     sum += hash;
     noteStamp(tuple, time);
@@ -202,7 +204,7 @@ final class Tail {
     while (copies.mayHave(date)) {
       indexNewestCopies();
     }
-    return sightings.mayHave(hash, date) && isOnDisk(identity);
+    return sightings.mayHave(hash, date) && isOnDisk(identity, hash);
   }
 
   /**
@@ -464,11 +466,18 @@ final class Tail {
     writer.indexed(this, weight, fresh.isEmpty());
   }
 
-  private boolean isOnDisk(byte[] identity) {
+  private boolean isOnDisk(byte[] identity, long hash) {
+    if (readAhead.has(identity, hash)) {
+      return true;
+    }
     if (!fresh.isEmpty() && !writer.recent.remembers(fresh.getFirst().generation)) {
       index();
     }
-    return writer.disk.get(identity) != null;
+    byte[] position = writer.disk.get(identity);
+    if (position != null && position.length > 0) {
+      readAhead.foundAt(new In(position).natural());
+    }
+    return position != null;
   }
 
   private byte[] milestoneKey(long position) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.engine.Tuple;
 import dev.tallymark.engine.Values;
+import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Relation;
@@ -27,7 +28,8 @@ class CoveredAnswersTest {
           .streams()
           .getFirst();
 
-  private final Host host = new World(1).start("t", made -> made).node();
+  private final Machine<Host> machine = new World(1).start("t", made -> made);
+  private final Host host = machine.node();
   private Tail tail = start();
 
   @Test
@@ -70,6 +72,23 @@ class CoveredAnswersTest {
     }
     assertThat(tail.copies().newest()).isEmpty();
     assertThat(tail.offer(dated(5_001, 7), RELATION, 1)).isTrue();
+  }
+
+  /** The twin has one shard of four, and derives each hundred answers in another order. */
+  @Test
+  void theRepeatsOfATwinThatLagsTakeFewReads() {
+    int answers = 40_000;
+    LongStream.range(0, answers).forEach(i -> tail.offer(dated(i, i), RELATION, 1));
+    tail.write();
+    tail = start();
+    long before = machine.disk().reads();
+
+    for (long i = 0; i < answers; i += 4) {
+      long number = i / 100 * 100 + 99 - i % 100;
+      assertThat(tail.offer(dated(number, number), RELATION, 1)).isFalse();
+    }
+    assertThat(machine.disk().reads() - before).isLessThan(answers / 4 / 8);
+    assertThat(tail.offer(dated(answers, answers - 1), RELATION, 1)).isTrue();
   }
 
   private static AnswerLog.Entry dated(long number, long at) {
