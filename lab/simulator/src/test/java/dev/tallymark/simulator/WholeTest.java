@@ -51,6 +51,19 @@ class WholeTest {
   }
 
   @Test
+  void aWholeNodeStaysSoWhileProgramsComeAndTheFactsGoOn() {
+    scan(1);
+    fleet.world.network().delay(one -> one.to().equals("t1") && !one.from().equals("t0") ? 300 : 0);
+    for (int i = 0; i < 20; i++) {
+      fleet.close((3 + i) * HOUR, "d000");
+      fleet.catalog.apply(new Change.AddProgram("new" + i, HOURLY, 0, true));
+      fleet.world.runUntil(() -> !node.node().isWhole(), 1_000 + 37 * i);
+      assertThat(node.node().awaited()).isEmpty();
+      assertThat(node.node().isWhole()).isTrue();
+    }
+  }
+
+  @Test
   void aTwinThatHasRestartedCountsItsCheckpoint() {
     restartUnableToSave();
     assertThat(fleet.world.runUntil(() -> node.node().isWhole(), 10_000)).isTrue();

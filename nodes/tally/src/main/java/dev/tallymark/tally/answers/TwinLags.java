@@ -20,26 +20,28 @@ final class TwinLags {
   /** A program that is further behind its twin's others, by the facts' clock, is not live there. */
   private static final long LIVE_MILLIS = 60_000;
 
-  private record Recent(Report older, Report newer, long newerAt) {}
+  private record Recent(Report older, Report newer, long newerAt, Report latest) {}
+
+  private static final Recent UNHEARD =
+      new Recent(Report.NOTHING, Report.NOTHING, 0, Report.NOTHING);
 
   private final Map<TwinName, Recent> recent = new HashMap<>();
 
   void heard(TwinName twin, Report report, long now) {
     Recent before = recent.get(twin);
     if (before == null) {
-      recent.put(twin, new Recent(report, report, now));
+      recent.put(twin, new Recent(report, report, now, report));
     } else if (now - before.newerAt >= SLACK_MILLIS) {
-      recent.put(twin, new Recent(before.newer, report, now));
+      recent.put(twin, new Recent(before.newer, report, now, report));
+    } else {
+      recent.put(twin, new Recent(before.older, before.newer, before.newerAt, report));
     }
   }
 
-  void clear() {
-    recent.clear();
-  }
-
-  /** {@code own} and {@code others} are the latest reports of the two. */
-  long countBehind(Report own, TwinName other, Report others) {
-    Report earlier = recent.get(other) instanceof Recent known ? known.older : others;
+  long countBehind(TwinName twin, TwinName other) {
+    Report own = recent.getOrDefault(twin, UNHEARD).latest;
+    Report others = recent.getOrDefault(other, UNHEARD).latest;
+    Report earlier = recent.getOrDefault(other, UNHEARD).older;
     Long2LongMap here = progressOf(own);
     Long2LongMap there = progressOf(others);
     Long2LongMap goals = progressOf(earlier);
