@@ -5,7 +5,7 @@ enum Brake {
   /** It has work, and needs only the twin's thread or a worker. */
   THREAD,
 
-  /** It sends much, and no receiver has taken all that is in some outbox. */
+  /** It has had its share of an outbox that no receiver has read to its end. */
   OUTBOX,
 
   /** Too many of its answers have yet to be disclosed. */

@@ -11,11 +11,13 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.tally.exchange.Outbox;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +37,8 @@ final class Outboxes {
   private final int shard;
   private final List<Outbox> toShards = new ArrayList<>();
   private final Outbox toAnswers;
+
+  private final Map<Outbox, OutboxShares> shares = new HashMap<>();
 
   /** By program, what it has sent to the shards since the outboxes had the lengths below. */
   private final Map<Long, Long> sentBytes = new TreeMap<>();
@@ -85,8 +89,34 @@ final class Outboxes {
     return Stream.concat(toShards.stream(), Stream.of(toAnswers));
   }
 
+  /** Before the programs work: an outbox that is not crowded is shared out anew. */
+  void renewShares() {
+    shares.keySet().removeIf(outbox -> !outbox.isCrowded());
+  }
+
+  /** Tells, on any worker, the programs that have had their share of a crowded outbox. */
+  LongPredicate fillers(boolean ofAnswersOnly) {
+    List<OutboxShares> crowded =
+        (ofAnswersOnly ? Stream.of(toAnswers) : all())
+            .filter(Outbox::isCrowded)
+            .map(this::sharesOf)
+            .toList();
+    return crowded.isEmpty()
+        ? _ -> false
+        : program -> crowded.stream().anyMatch(one -> one.hasUsedUp(program));
+  }
+
+  private OutboxShares sharesOf(Outbox outbox) {
+    return shares.computeIfAbsent(outbox, _ -> new OutboxShares());
+  }
+
+  /** A program that floods has handed this to the notary. */
+  void countFlood(Item.Derived answer) {
+    sharesOf(toAnswers).add(answer.program(), answer.tuple().values());
+  }
+
   /** Sends a tuple on to the shards of a later stage. */
-  void route(Planned planned, Item.Derived item) {
+  void route(Planned planned, Item.Derived item, boolean isOfFlood) {
     boolean othersHaveIt = planned.onEveryShard().get(item.stage()).get(item.send());
     planned.route(
         planned.send(item.stage(), item.send()),
@@ -95,6 +125,9 @@ final class Outboxes {
           if (to == shard || !othersHaveIt) {
             toShards.get(to).add(item);
             sentBytes.merge(item.program(), (long) item.tuple().values().length, Long::sum);
+            if (isOfFlood) {
+              sharesOf(toShards.get(to)).add(item.program(), item.tuple().values());
+            }
           }
         });
   }
