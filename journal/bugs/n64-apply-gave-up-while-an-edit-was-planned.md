@@ -12,10 +12,6 @@
 
 **Cost.** A client that knows only one node waits 90 s for it if it hangs, and not 40.
 
-## `why` still refuses a parcel with no alert
+## The planner's own time
 
-Its probe has 114 outputs beside the alert's 46 rules: each way through `alert`, `owed`, `lost` and the late streams is unfolded, and gets an output for each of its negations. That takes 146 million steps of the 90 allowed. With no limit on steps, the plan is then too large to store. So a larger budget does not help, and nor would a quicker planner.
-
-The ways would have to be probed a few at a time. Those probes would see different closes, so their verdicts would need a common cut. That was not built.
-
-Planning the alert itself takes 0.35 to 0.5 s for each layout in a warm JVM, and 2 s in a cold one. Its profile is flat: half is the analysis of needs, which five passes call on different rules.
+[`why` refused the alert](n64-why-refused-a-parcel-with-no-alert.md) for another reason. Planning the alert itself takes 0.35 to 0.5 s for each layout in a warm JVM, and 2 s in a cold one. Its profile is flat: half is the analysis of needs, which five passes call on different rules.

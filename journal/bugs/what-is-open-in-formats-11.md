@@ -9,7 +9,6 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N57 | A pause of all the other tally nodes at once, of over 3 s, keeps a rebooted site waiting for a dead one | `RestoredSiteTest.norDoesAPauseOfTheOther…` |
 | N60 | An edit of a large state occupies a node's first thread | none |
 | N61 | A finished pickup that was due next year bars every change of a program that waits at the depots, or reads a reference as of the pickup | none |
-| N64 | `why` refuses a parcel with no alert as `too-large` | `WhyOfTheRoomsAlertTest` |
 | N41 | Answers wait for depots or streams that they do not need | `CrowdedPaceTest.andSoItDoesWithNoRoomAtAll`, three in `NeedlessWaitsTest`, and `CatchUpTest.norDoesASealedRowWait…`, which were there already |
 | M24 | The seal of a tuple that holds gets 410 | `SealsOfTuplesTest` |
 | M24 | `versions` names the wrong table | none |
@@ -21,7 +20,6 @@ The fixes of W58, W66 and W67 left these. Their author listed them, the last two
 | what happens | its test |
 | --- | --- |
 | A change beneath the room's waits catches up on about 16 days | none |
-| `why` calls a withheld total derived, if its label has no year | none |
 
 New seeds and chains showed these. None gives a false row or loses one.
 

@@ -77,6 +77,28 @@ class WhyOfSecondTotalsTest {
     assertThatThrownBy(() -> why(Map.of("n", 2L))).hasMessageContaining("keep their first");
   }
 
+  @Test
+  void aLabelWithNoYearKeepsItsFirstTotalForThatYearAlone() {
+    fleet.deploy(
+        "p",
+        """
+        .decl o(parcel: symbol, day: symbol, n: number) .output o
+        o(p, format_time(w, "%m-%d"), n) :- scan{parcel: p, at: t}, w = bucket(t, 1d), window(p, h),
+          h >= 0, h <= 20, n = count : { scan{parcel: p, at: u}, w <= u, u <= w + h * 1h }.
+        """,
+        StartPoint.BEGINNING);
+    scanAndLengthen();
+    close(100);
+
+    assertThat(why(Map.of("parcel", "A", "day", "01-01", "n", 2L)).verdict()).isEqualTo(REFUTED);
+
+    for (long hour : List.of(8_761L, 8_762L, 8_763L)) {
+      fleet.play(new Fact("scan", "d000", hour * HOUR, List.of("A", "d000", hour * HOUR)));
+    }
+    close(8_765);
+    assertThat(why(Map.of("parcel", "A", "day", "01-01", "n", 3L)).verdict()).isEqualTo(WAITING);
+  }
+
   private static Object totalOf(Map<String, Term> row) {
     return QuestionFleet.valueOf(requireNonNull(row.get("n")));
   }
@@ -94,6 +116,10 @@ class WhyOfSecondTotalsTest {
           n = count : { scan{parcel: p, at: u}, t <= u, u <= t + h * 1h }.
         """,
         StartPoint.BEGINNING);
+    scanAndLengthen();
+  }
+
+  private void scanAndLengthen() {
     for (long at : List.of(HOUR, 9 * HOUR)) {
       fleet.play(new Fact("scan", "d000", at, List.of("A", "d000", at)));
     }

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 /** The columns that say which total a version's row is, and which earlier totals stand. */
 public record ReportKey(List<Integer> columns, KeyScope scope) {
   /** Totals of one window are final far less than this apart, and those of two years far more. */
-  private static final long SAME_YEAR = Duration.ofDays(120).toMillis();
+  public static final long SAME_YEAR = Duration.ofDays(120).toMillis();
 
   /**
    * The rows that have come with one key.

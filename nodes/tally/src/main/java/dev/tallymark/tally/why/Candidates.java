@@ -78,10 +78,10 @@ final class Candidates {
       TickArithmetic ticks,
       ProbeProgram probe,
       Rule rule,
-      boolean inWindows,
-      Set<Variable> withheld) {
+      List<Phase> own,
+      boolean inWindows) {
     this.rule = rule;
-    for (Phase phase : phasesOf(subject, ticks, rule, withheld)) {
+    for (Phase phase : own) {
       Phase searched =
           inWindows ? phase.withinWindowsOf(subject, ticks.pastAndFuture(rule.body())) : phase;
       phases.add(new PhaseRows(subject, ticks, probe, searched));
@@ -89,9 +89,14 @@ final class Candidates {
   }
 
   static List<Phase> phasesOf(
-      Subject subject, TickArithmetic ticks, Rule rule, Set<Variable> withheld) {
+      Subject subject, TickArithmetic ticks, Rule rule, Set<Variable> withheld, boolean inLayers) {
     List<Phase> all =
-        Phase.of(subject, ticks.pastAndFuture(rule.body()), Variables.of(rule.head()), withheld);
+        Phase.of(
+            subject,
+            ticks.pastAndFuture(rule.body()),
+            Variables.of(rule.head()),
+            withheld,
+            inLayers);
     // With nothing to wait for, a candidate is an answer, and the probe has those already.
     return all.size() > 1 || !all.getFirst().negations().isEmpty() ? all : List.of();
   }

@@ -23,7 +23,12 @@ final class LocalValues {
 
   /** {@code rules} are the ways to derive a row. */
   static Set<Variable> toWithhold(
-      Subject subject, Probes probes, TickArithmetic ticks, List<Rule> rules, long expiredThrough) {
+      Subject subject,
+      Probes probes,
+      TickArithmetic ticks,
+      List<Rule> rules,
+      boolean inLayers,
+      long expiredThrough) {
     if (probes.localWork().offloads()) {
       return Set.of();
     }
@@ -31,7 +36,7 @@ final class LocalValues {
         probes.compute(
             () ->
                 rules.stream()
-                    .flatMap(rule -> searchFor(subject, probes, ticks, rule).stream())
+                    .flatMap(rule -> searchFor(subject, probes, ticks, rule, inLayers).stream())
                     .toList());
     List<Sampler.Wanted> wanted =
         keys.stream()
@@ -63,8 +68,8 @@ final class LocalValues {
 
   /** For those of the rule's keys that stay at the depots, and that no wait is computed from. */
   private static Optional<Keys> searchFor(
-      Subject subject, Probes probes, TickArithmetic ticks, Rule rule) {
-    List<Phase> phases = Candidates.phasesOf(subject, ticks, rule, Set.of());
+      Subject subject, Probes probes, TickArithmetic ticks, Rule rule, boolean inLayers) {
+    List<Phase> phases = Candidates.phasesOf(subject, ticks, rule, Set.of(), inLayers);
     if (phases.isEmpty()) {
       return Optional.empty();
     }

@@ -18,6 +18,8 @@ final class LoggedAnswers {
   private final String relation;
   private final Map<Integer, Term> wanted;
   private final Tally.Subscription subscription;
+  private long firstStamp = Time.NEVER;
+  private long lastStamp = Time.FOR_EVER;
   private int version;
   private long progress = Time.NEVER;
   private long lacksThrough;
@@ -38,6 +40,12 @@ final class LoggedAnswers {
               }
               done.accept(opened);
             });
+  }
+
+  /** From now on it finds only the answers with a stamp between these two. */
+  void keepTo(long first, long last) {
+    firstStamp = first;
+    lastStamp = last;
   }
 
   /** Goes on from where it stopped, unless that takes reading more than so many answers. */
@@ -83,7 +91,10 @@ final class LoggedAnswers {
       progress = newer.through();
     } else if (event instanceof Tally.Expired expired) {
       lacksThrough = Math.max(lacksThrough, expired.through());
-    } else if (event instanceof Tally.Answer answer && answer.relation().name().equals(relation)) {
+    } else if (event instanceof Tally.Answer answer
+        && answer.relation().name().equals(relation)
+        && firstStamp <= answer.stamp()
+        && answer.stamp() <= lastStamp) {
       List<Term> row = Probes.rowOf(answer);
       if (wanted.entrySet().stream()
           .allMatch(column -> row.get(column.getKey()).equals(column.getValue()))) {

@@ -33,9 +33,18 @@ record Phase(
     List<Literal> next,
     boolean exact) {
 
-  /** The first key also has those of {@code shown} that the first phase binds. */
+  /**
+   * The first key also has those of {@code shown} that the first phase binds.
+   *
+   * @param inLayers whether the relations that wait show their own candidates, so that their
+   *     finished rows count as positive ones
+   */
   static List<Phase> of(
-      Subject subject, List<Literal> whole, Set<Variable> shown, Set<Variable> withheld) {
+      Subject subject,
+      List<Literal> whole,
+      Set<Variable> shown,
+      Set<Variable> withheld,
+      boolean inLayers) {
     var secrets = new HashSet<>(subject.privateVariables(whole));
     secrets.addAll(withheld);
     var rest = new ArrayList<>(whole);
@@ -43,7 +52,7 @@ record Phase(
     var bound = new LinkedHashSet<Variable>();
     var key = new LinkedHashSet<Variable>();
     var phases = new ArrayList<Phase>();
-    List<Literal> added = take(positiveAtoms(subject, whole), rest, bound);
+    List<Literal> added = take(positiveAtoms(subject, whole, inLayers), rest, bound);
     do {
       body.addAll(added);
       var used = new HashSet<>(Variables.of(rest));
@@ -158,11 +167,13 @@ record Phase(
     return !isFollowedByAtoms() && next.stream().noneMatch(Literal.Range.class::isInstance);
   }
 
-  private static List<Literal> positiveAtoms(Subject subject, List<Literal> body) {
+  private static List<Literal> positiveAtoms(
+      Subject subject, List<Literal> body, boolean inLayers) {
     return body.stream()
         .filter(
             literal ->
-                literal instanceof Literal.Atom atom && !subject.mayBeUndecided(atom.relation()))
+                literal instanceof Literal.Atom atom
+                    && (inLayers || !subject.mayBeUndecided(atom.relation())))
         .toList();
   }
 

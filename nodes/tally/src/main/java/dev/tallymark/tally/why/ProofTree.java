@@ -143,7 +143,7 @@ final class ProofTree {
     var searches = new ArrayList<Search>();
     for (Search search : task.searches) {
       List<Literal> positive =
-          Phase.of(subject, ticks.pastAndFuture(search.body()), Set.of(), Set.of())
+          Phase.of(subject, ticks.pastAndFuture(search.body()), Set.of(), Set.of(), false)
               .getFirst()
               .body();
       List<Literal> shown = search.shown().stream().filter(positive::contains).toList();

@@ -10,19 +10,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /**
  * A report's key keeps its first total. A probe knows only one version, so it also derives, or
  * waits for, the totals that the answer log drops.
  *
  * @param key the columns that this version takes for the report's key
- * @param firstTotal explains what an earlier version gives for a key, by column, if anything
+ * @param firstTotal explains what an earlier version gives for a root's key, by column, if anything
  */
 record SecondTotals(
     Relation output,
     List<Integer> key,
-    Function<SortedMap<Integer, Term>, Optional<Explanation>> firstTotal) {
+    BiFunction<Reason, SortedMap<Integer, Term>, Optional<Explanation>> firstTotal) {
 
   /** What is left of one version's explanation of a row without them. */
   Explanation removeFrom(Explanation found, Map<Integer, Term> asked) {
@@ -34,7 +34,7 @@ record SecondTotals(
     for (Reason root : found.tree()) {
       SortedMap<Integer, Term> given = valuesOf(root);
       given.keySet().retainAll(key);
-      (given.size() == key.size() ? firstTotal.apply(given) : Optional.<Explanation>empty())
+      (given.size() == key.size() ? firstTotal.apply(root, given) : Optional.<Explanation>empty())
           .ifPresentOrElse(firsts::add, () -> own.add(root));
     }
     if (!own.isEmpty() || firsts.isEmpty()) {
@@ -71,7 +71,9 @@ record SecondTotals(
 
   private SortedMap<Integer, Term> valuesOf(Reason root) {
     var values = new TreeMap<Integer, Term>();
-    root.row().forEach((name, value) -> values.put(output.columnNames().indexOf(name), value));
+    if (root.relation().filter(output.name()::equals).isPresent()) {
+      root.row().forEach((name, value) -> values.put(output.columnNames().indexOf(name), value));
+    }
     return values;
   }
 }

@@ -1,6 +1,10 @@
 package dev.tallymark.tally.why;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.language.core.Column;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.question.DepotLogs;
 import dev.tallymark.tally.question.QuestionFailed;
 import java.util.ArrayList;
@@ -13,7 +17,11 @@ import java.util.TreeSet;
 
 /** Runs probes until a {@link ProofTree} has no task left, about one round for each level. */
 final class TreeGrowth {
-  private static final int MAX_ROUNDS = 16;
+  private static final int MAX_ROUNDS = 40;
+
+  /** A recursion may have any depth, where other rules end by themselves. */
+  private static final int MAX_ROUNDS_IN_RECURSIONS = 16;
+
   private static final int TASKS_A_PROBE = 32;
 
   /** In a recursion the first bindings may well be circular ones. */
@@ -37,11 +45,15 @@ final class TreeGrowth {
 
   /** Returns the depots that did not reply. */
   SortedSet<String> run() {
-    for (int round = 0; round < MAX_ROUNDS && !tree.tasks().isEmpty(); round++) {
+    int recursions = 0;
+    for (int round = 0;
+        round < MAX_ROUNDS && recursions < MAX_ROUNDS_IN_RECURSIONS && !tree.tasks().isEmpty();
+        round++) {
       var tasks = new ArrayList<ProofTree.Task>();
       while (tasks.size() < tasksAProbe && !tree.tasks().isEmpty()) {
         tasks.add(tree.tasks().remove());
       }
+      recursions += tasks.stream().anyMatch(this::isRecursive) ? 1 : 0;
       try {
         runRound(tasks);
       } catch (QuestionFailed failed) {
@@ -65,12 +77,13 @@ final class TreeGrowth {
     }
   }
 
+  private boolean isRecursive(ProofTree.Task task) {
+    return task.searches().stream().anyMatch(search -> search.isRecursive(subject));
+  }
+
   private Sampler.Wanted wantedBy(ProofTree.Task task) {
     boolean anyWillDo = task.sample() == 1 && !withoutWaits.contains(task);
-    int enough =
-        task.searches().stream().anyMatch(search -> search.isRecursive(subject))
-            ? TRIES_IN_A_RECURSION
-            : task.sample() + (anyWillDo ? 0 : 1);
+    int enough = isRecursive(task) ? TRIES_IN_A_RECURSION : task.sample() + (anyWillDo ? 0 : 1);
     return new Sampler.Wanted(
         task.searches(),
         task.sample(),
@@ -139,7 +152,7 @@ final class TreeGrowth {
       ProofTree.Task positive = tree.withoutWaits(task);
       withoutWaits.add(positive);
       tree.tasks().add(positive);
-    } else if (!mayBeEmpty(task) || !unreachable.isEmpty() || isPartial(outcome)) {
+    } else if (!mayBeEmpty(task) || !unreachable.isEmpty() || isPartial(node, outcome)) {
       node.markIncomplete();
     }
   }
@@ -155,7 +168,20 @@ final class TreeGrowth {
         || (kind == Reason.Kind.REFUTATION && task.sample() == 1);
   }
 
-  private boolean isPartial(Probes.Outcome outcome) {
-    return outcome.mayWaitLonger() || !outcome.covered().equals(probes.facts());
+  private boolean isPartial(Reason node, Probes.Outcome outcome) {
+    StartPoint covered = outcome.covered();
+    return outcome.mayWaitLonger()
+        || !(covered.equals(probes.facts())
+            || clockOf(node) > Math.max(covered.start(), covered.firstFact()));
+  }
+
+  /** A fact is recorded as late only after this. */
+  private long clockOf(Reason node) {
+    if (node.kind() != Reason.Kind.FACT) {
+      return Time.NEVER;
+    }
+    Relation stream = subject.relation(node.relation().orElseThrow());
+    String clock = stream.columnNames().get(stream.indexOf(Column.Role.CLOCK));
+    return node.row().get(clock) instanceof Term.Numeric time ? time.bits() : Time.NEVER;
   }
 }

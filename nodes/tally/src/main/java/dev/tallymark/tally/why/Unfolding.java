@@ -11,9 +11,23 @@ import java.util.function.Predicate;
 /**
  * Puts the rules of the chosen relations in the place of their atoms, as far as a few limits allow.
  */
-record Unfolding(Subject subject, Predicate<String> isChosen) {
+final class Unfolding {
   private static final int MAX_ALTERNATIVES = 12;
   private static final int MAX_DEPTH = 5;
+
+  private final Subject subject;
+  private final Predicate<String> isChosen;
+  private boolean hasMetALimit;
+
+  Unfolding(Subject subject, Predicate<String> isChosen) {
+    this.subject = subject;
+    this.isChosen = isChosen;
+  }
+
+  /** Whether the rules so far have kept an atom only because they would be too many or too deep. */
+  boolean hasMetALimit() {
+    return hasMetALimit;
+  }
 
   /** The ways to derive the atom, each with these further literals. */
   List<Rule> rulesOf(Literal.Atom asked, List<Literal> given) {
@@ -31,8 +45,9 @@ record Unfolding(Subject subject, Predicate<String> isChosen) {
     List<List<Literal>> bodies = List.of(List.of());
     for (Literal literal : body) {
       List<List<Literal>> ways = waysOf(literal, path);
-      List<List<Literal>> chosen =
-          bodies.size() * ways.size() <= MAX_ALTERNATIVES ? ways : List.of(List.of(literal));
+      boolean fit = bodies.size() * ways.size() <= MAX_ALTERNATIVES;
+      hasMetALimit |= !fit;
+      List<List<Literal>> chosen = fit ? ways : List.of(List.of(literal));
       bodies =
           bodies.stream()
               .flatMap(start -> chosen.stream().map(way -> Subject.join(start, way)))
@@ -44,8 +59,11 @@ record Unfolding(Subject subject, Predicate<String> isChosen) {
   private List<List<Literal>> waysOf(Literal literal, Set<String> path) {
     if (!(literal instanceof Literal.Atom atom)
         || !isChosen.test(atom.relation())
-        || path.contains(atom.relation())
-        || path.size() >= MAX_DEPTH) {
+        || path.contains(atom.relation())) {
+      return List.of(List.of(literal));
+    }
+    if (path.size() >= MAX_DEPTH) {
+      hasMetALimit = true;
       return List.of(List.of(literal));
     }
     var longer = new HashSet<>(path);

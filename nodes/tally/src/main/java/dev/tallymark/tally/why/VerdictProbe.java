@@ -16,13 +16,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
  * The probe that finds the verdict on a row: the answers that match it, and else its candidates.
  *
  * <p>A relation that has to wait cannot show its own candidates. So where a rule reads one, the
- * probe has that relation's rules in its place, as far as a few limits allow.
+ * probe has that relation's rules in its place, as far as a few limits allow. Beyond those it asks
+ * in {@link Layers}.
  */
 final class VerdictProbe {
   private final Subject subject;
@@ -34,6 +36,7 @@ final class VerdictProbe {
   private final ProbeProgram probe;
   private final Program program;
   private final boolean inWindows;
+  private final boolean inLayers;
 
   /**
    * @param row the values that are given, by column
@@ -56,10 +59,16 @@ final class VerdictProbe {
       answers.add(probe.output(columns, Subject.join(body, given)));
       answerBodies.add(Subject.join(body, given));
     }
-    alternatives.addAll(new Unfolding(subject, subject::mayBeUndecided).rulesOf(asked, given));
+    var unfolding = new Unfolding(subject, subject::mayBeUndecided);
+    List<Rule> unfolded = unfolding.rulesOf(asked, given);
+    Optional<List<Rule>> layers =
+        unfolding.hasMetALimit()
+            ? Layers.of(subject, asked, given, row.values())
+            : Optional.empty();
+    alternatives.addAll(layers.orElse(unfolded));
+    inLayers = layers.isPresent();
     this.inWindows = inWindows;
-    alternatives.forEach(
-        rule -> candidates.add(new Candidates(subject, ticks, probe, rule, inWindows, Set.of())));
+    addCandidates(ticks, Set.of());
     if (!subject.isDerived(relation)) {
       alternatives.add(new Rule(asked, Subject.join(List.of(asked), given), Span.NOWHERE));
     }
@@ -68,21 +77,28 @@ final class VerdictProbe {
 
   private VerdictProbe(VerdictProbe exact, TickArithmetic ticks, Set<Variable> withheld) {
     subject = exact.subject;
+    inLayers = exact.inLayers;
     askedRow = exact.askedRow;
     inWindows = exact.inWindows;
     alternatives.addAll(exact.alternatives);
     probe = new ProbeProgram(subject);
     List<Variable> columns = List.copyOf(Variables.of(askedRow.getFirst()));
     exact.answerBodies.forEach(body -> answers.add(probe.output(columns, body)));
-    alternatives.forEach(
-        rule -> candidates.add(new Candidates(subject, ticks, probe, rule, inWindows, withheld)));
+    addCandidates(ticks, withheld);
     program = probe.build();
+  }
+
+  private void addCandidates(TickArithmetic ticks, Set<Variable> withheld) {
+    for (Rule rule : alternatives) {
+      List<Phase> phases = Candidates.phasesOf(subject, ticks, rule, withheld, inLayers);
+      candidates.add(new Candidates(subject, ticks, probe, rule, phases, inWindows));
+    }
   }
 
   /** The same, without the {@link LocalValues} of which too many would leave. */
   VerdictProbe withinLimits(Probes probes, TickArithmetic ticks, long expiredThrough) {
     Set<Variable> withheld =
-        LocalValues.toWithhold(subject, probes, ticks, alternatives, expiredThrough);
+        LocalValues.toWithhold(subject, probes, ticks, alternatives, inLayers, expiredThrough);
     return withheld.isEmpty()
         ? this
         : probes.compute(() -> new VerdictProbe(this, ticks, withheld));
@@ -136,6 +152,11 @@ final class VerdictProbe {
 
   long stamp(ProbeRows rows) {
     return answers.stream().mapToLong(rows::stamp).max().orElseThrow();
+  }
+
+  /** Empty unless the row is among the answers. */
+  Optional<Long> stamp(ProbeRows rows, List<Term> row) {
+    return answers.stream().flatMap(output -> rows.stamp(output, row).stream()).findFirst();
   }
 
   List<List<Term>> answers(ProbeRows rows) {

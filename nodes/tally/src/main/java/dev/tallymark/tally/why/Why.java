@@ -8,6 +8,7 @@ import dev.tallymark.analyzer.offsite.SentValues;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.analyzer.privacy.PrivateGuesses;
+import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
@@ -19,6 +20,7 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Handover.KeyScope;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.RunLayouts;
 import dev.tallymark.node.fleet.Site;
@@ -81,6 +83,9 @@ public final class Why {
 
   /** The stamp of the row, if a probe of this version has derived it. */
   private long derivedAt = Time.NEVER;
+
+  /** The same of each such row, unless it has a token. */
+  private final Map<List<Term>, Long> stamps = new HashMap<>();
 
   /** The row that a probe of this version has been asked about. */
   private List<Literal> asked = List.of();
@@ -196,7 +201,7 @@ public final class Why {
       Optional<Explanation> found =
           why.probe(spanOf(period, log), output, row, log, mayRefute)
               .filter(one -> mayDerive || one.verdict() != Verdict.DERIVED)
-              .map(one -> withoutSecondTotals(one, period, output, row));
+              .map(one -> withoutSecondTotals(one, why, period, output, row));
       if (found.isPresent() && !isRuledOut(found.get())) {
         return found.get();
       }
@@ -219,10 +224,10 @@ public final class Why {
     }
     if (refuted.isEmpty() && heir.orElse(null) instanceof Timeline.Period period) {
       var whole = new VersionSpan(Time.NEVER, period.tenure().until(), false);
+      Why why = by(period);
       Optional<Explanation> caughtUp =
-          by(period)
-              .probe(whole, output, row, log, true)
-              .map(one -> withoutSecondTotals(one, period, output, row));
+          why.probe(whole, output, row, log, true)
+              .map(one -> withoutSecondTotals(one, why, period, output, row));
       if (caughtUp.filter(one -> one.verdict() != Verdict.NO_CANDIDATE).isPresent()) {
         return caughtUp.get();
       }
@@ -248,29 +253,50 @@ public final class Why {
   }
 
   private Explanation withoutSecondTotals(
-      Explanation found, Timeline.Period period, Relation output, Map<Integer, Term> row) {
+      Explanation found,
+      Why finder,
+      Timeline.Period period,
+      Relation output,
+      Map<Integer, Term> row) {
     return period.tenure().from() > deployment.requestedStart().start()
             && analyses.keysOf(period.version()).get(output.name()) instanceof ReportKey key
-            && !key.scope().recursYearly()
         ? new SecondTotals(
                 output,
                 key.columns(),
-                given -> firstTotal(output, given, period, key.scope().since()))
+                (root, given) ->
+                    firstTotal(output, given, period, key.scope(), finder.stampOf(root)))
             .removeFrom(found, row)
         : found;
   }
 
-  /** What the versions before one have given for a key, or may yet give. */
+  /** About when a row or a candidate that a probe of this version has found is final. */
+  private long stampOf(Reason root) {
+    return root.awaits().stream()
+        .mapToLong(Explanation.Awaited::through)
+        .max()
+        .orElse(stamps.getOrDefault(List.copyOf(root.row().values()), derivedAt));
+  }
+
+  /** What the versions before one have given for the key of a total, or may yet give. */
   private Optional<Explanation> firstTotal(
-      Relation output, SortedMap<Integer, Term> key, Timeline.Period later, int since) {
+      Relation output,
+      SortedMap<Integer, Term> key,
+      Timeline.Period later,
+      KeyScope scope,
+      long stamp) {
+    int since = scope.since();
+    boolean isYearly = scope.recursYearly();
+    long earliest = isYearly ? Saturating.subtract(stamp, ReportKey.SAME_YEAR) : Time.NEVER;
+    long latest = isYearly ? Saturating.add(stamp, ReportKey.SAME_YEAR) : Time.FOR_EVER;
     var log = new LoggedAnswers(caller, deployment, output.name(), key);
+    log.keepTo(earliest, latest);
     List<List<Term>> answers = log.find(Long.MAX_VALUE, MAX_ANSWERS + 1);
     if (!answers.isEmpty() && log.version() < later.version().number()) {
       return log.version() < since ? Optional.empty() : Optional.of(logged(output, answers, log));
     }
-    long start = deployment.requestedStart().start();
+    long start = Math.max(earliest, deployment.requestedStart().start());
     for (Timeline.Period period : periodsOf(output)) {
-      long until = period.tenure().until();
+      long until = Math.min(latest, period.tenure().until());
       if (period.tenure().from() < later.tenure().from()
           && period.version().number() >= since
           && start < until
@@ -445,7 +471,7 @@ public final class Why {
       try {
         ran = probes.run(probe.program(), expired, enough);
       } catch (QuestionFailed failed) {
-        if (failed.diagnostics().stream().noneMatch(it -> it.code().equals("tick-without-need"))) {
+        if (!hasCode(failed, "tick-without-need")) {
           throw failed;
         }
         looseTicks = Optional.of(failed);
@@ -455,6 +481,7 @@ public final class Why {
       boolean hasLooseTicks = looseTicks.isPresent();
       answers = probe.answers(outcome.rows());
       derivedAt = answers.isEmpty() ? Time.NEVER : probe.stamp(outcome.rows());
+      answers.forEach(one -> probe.stamp(outcome.rows(), one).ifPresent(at -> stamps.put(one, at)));
       if (!answers.isEmpty() && !isItsOwn.test(outcome.rows())) {
         // The first probe has shown only the derivation that it met first.
         ProbeRows own =
@@ -510,7 +537,9 @@ public final class Why {
       // An answer is derived, whatever has become of its facts.
       answers = log.find(Long.MAX_VALUE, 1);
       if (answers.isEmpty()) {
-        throw failed;
+        throw hasCode(failed, "too-large") && row.size() < output.columns().size()
+            ? tooMany("ways to be derived")
+            : failed;
       }
     }
     return Optional.of(derived(output, answers, tree));
@@ -768,6 +797,10 @@ public final class Why {
   /** Such a row is not to be judged by the facts that happen to be left. */
   private static boolean namesATime(Map<Integer, Term> row) {
     return row.values().stream().anyMatch(value -> value.type() == Type.TIME);
+  }
+
+  private static boolean hasCode(QuestionFailed failed, String code) {
+    return failed.diagnostics().stream().anyMatch(found -> found.code().equals(code));
   }
 
   private static QuestionFailed waitsLonger() {
