@@ -1452,7 +1452,7 @@ components:
         latest: {$ref: '#/components/schemas/Time'}
         late: {type: array, items: {type: integer, format: int64}, description: 'Lines, from 0.'}
         expired_through: {$ref: '#/components/schemas/Time'}
-        purged_through: {$ref: '#/components/schemas/Time'}
+        purged_through: {$ref: '#/components/schemas/Time', description: 'A read must be as of a later time. It is the `purging_through` of the retention.'}
         cause: {type: string, description: 'Why a site will not serve without an operator.'}
         warning: {type: string, description: 'As in a health of 200.'}
         awaits: {type: array, items: {type: string}, description: 'As in a health of 200.'}
@@ -1848,7 +1848,15 @@ components:
         facts_ms: {$ref: '#/components/schemas/TimeOrNull'}
         answers_ms: {$ref: '#/components/schemas/TimeOrNull'}
         expired_through: {$ref: '#/components/schemas/TimeOrNull'}
-        purged_through: {$ref: '#/components/schemas/Time'}
+        purging_through: {$ref: '#/components/schemas/Time', description: 'No new program or question may read a reference as of this time, or earlier.'}
+        purged_through: {$ref: '#/components/schemas/Time', description: 'No file of the office or of a tally node has a row of a reference that was replaced or deleted by this time.'}
+        purge_awaits:
+          description: 'Only while `purged_through` is behind `purging_through`.'
+          type: object
+          required: [nodes, programs]
+          properties:
+            nodes: {type: array, items: {type: string}}
+            programs: {type: array, items: {type: string}, description: 'Those that keep the keys of a reference for ever.'}
     Stats:
       type: object
       required: [started, messages, bytes, seals, bytes_off_site, cpu_ms, pss_bytes, heap_used_bytes, heap_max_bytes, disk_bytes, disk_free_bytes, scratch_bytes]

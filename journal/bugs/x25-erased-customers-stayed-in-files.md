@@ -15,6 +15,4 @@
 
 **Cost.** A tally node with no twin merges files at each step, as the others do. After a question, a step costs each depot's node one flush and a small merge, and the catalog 64 empty entries. That was not timed.
 
-**What is left.**
-- `purged_through` is the time as of which reads are refused. It rises before the files are rewritten, and no node reports when it has finished. `ValuesThatNobodyNeedsTest` shows that, as a known bug. A true report was designed, and not built. Each tally node and each of the office's would tell the catalog when its `StorePurge` has ended, and the least would be shown. The office and the shared arrangements know their times. A program's own copy of a reference does not: its rows go as the engine sweeps, and leave a checkpoint only when its layers are merged. Without that time the report would be one more false promise.
-- A join that an earlier build accepted goes on, and so does one that keeps the keys as its stream's first symbol, or under another name without reading the reference. A derived relation is judged by its columns' names alone, since a plan's tables are not the program's relations. `PurgeTest` has that as a known bug.
+**The report, and three more forms of join.** `purged_through` rose before any file was rewritten. And `KeptKeys` missed a key in a derived relation, as a stream's first symbol, in a column that only another program looks up, and in an earlier build's program. [The decision](../a-purge-is-reported-by-every-node.md) has both fixes. `PurgeReporter` has taken the place of `ErasureWithoutTwins`, and `ValueOrigins` that of `SameValues`. The tests are `PurgeReportTest` with four mutants, `PurgeTest`, and `ErasureIT`, which now searches the real files as soon as the purge is reported.

@@ -147,12 +147,18 @@ class References:
         reply = self.fleet.call(self.fleet.site("office")[0], "GET", "/v1/facts/service")
         return reply.status == 200 and sum(json.loads(line)["at"] <= time for line in reply.text.splitlines()) <= len(traffic.ROUTES)
 
+    def is_reported(self, time: int) -> bool:
+        """The tally nodes finish a purge after the office."""
+        reply = self.fleet.call(self.fleet.tallies[0], "GET", "/v1/retention", token=self.fleet.admin)
+        return reply.status == 200 and json.loads(reply.text).get("purged_through", time - 1) >= time
+
     def last_look(self, end: int, seconds: float) -> None:
         if not self.run.scenario.wall:
             self.close(end)
         self.watched.last_look(end, seconds)
         if self.run.scenario.retain_ms:
-            until(lambda: self.is_purged(end - self.run.scenario.retain_ms - PURGE_MS), HEALING_SECONDS, 1)
+            due = end - self.run.scenario.retain_ms - PURGE_MS
+            until(lambda: self.is_purged(due) and self.is_reported(due - PURGE_MS), HEALING_SECONDS, 1)
         self.run.insist("purge", self.fleet.tallies, "GET", "/v1/retention")
         for reference, is_current in itertools.product(REFERENCES, (False, True)):
             if not until(lambda: self.audit(reference, is_current, True), 20):

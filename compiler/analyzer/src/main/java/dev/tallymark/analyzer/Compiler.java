@@ -174,9 +174,7 @@ public final class Compiler {
     return Result.of(
         unbounded.isPresent()
                 || run.readsLate
-                || (goesOn
-                    && keptMillis == Time.FOR_EVER
-                    && KeptKeys.in(run.own.program(), made.plan).isPresent())
+                || (goesOn && keptMillis == Time.FOR_EVER && KeptKeys.in(made.plan).isPresent())
             ? made.lookBack.readingLateBy(keptMillis)
             : made.lookBack,
         List.of());

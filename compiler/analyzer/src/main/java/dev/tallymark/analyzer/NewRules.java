@@ -29,7 +29,7 @@ public final class NewRules {
     var refusals = new ArrayList<>(refusals(written, made.plan()));
     refusals.addAll(LateReads.refusals(made.warnings()));
     if (refusals.isEmpty() && layout.keptMillis() != Time.FOR_EVER) {
-      KeptKeys.in(written, made.plan()).ifPresent(refusals::add);
+      KeptKeys.in(made.plan()).ifPresent(refusals::add);
     }
     return refusals;
   }

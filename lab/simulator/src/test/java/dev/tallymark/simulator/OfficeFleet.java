@@ -23,6 +23,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramOptions;
+import dev.tallymark.node.fleet.PurgeReports;
 import dev.tallymark.oracle.Fact;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.tally.Tally;
@@ -82,6 +83,10 @@ final class OfficeFleet {
 
   long purgedThrough() {
     return nodes.catalog.fleet().retention().purgedThrough();
+  }
+
+  long reportedPurge() {
+    return PurgeReports.doneThrough(nodes.catalog.fleet());
   }
 
   Deployment deploy(String name, String source) {

@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The rules by which the retention purges a reference. */
 class PurgeTest {
@@ -506,7 +508,6 @@ class PurgeTest {
   }
 
   @Test
-  @KnownBug("keeps-erased")
   void andInARelationThatItDerives() {
     String rules =
         """
@@ -517,6 +518,40 @@ class PurgeTest {
         """;
 
     assertThat(refusalsOf(rules)).extracting(Diagnostic::code).containsExactly("keeps-erased");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          customer: symbol         | customer: symbol key, at: time clock, name: symbol | true
+          customer: number         | customer: number key, at: time clock, name: symbol | true
+          customer: symbol         | customer: symbol key, n: number key, at: time clock, name: symbol | true
+          customer: symbol         | customer: symbol key, at: time clock | false
+          customer: symbol blinded | customer: symbol blinded key, at: time clock, name: symbol | false
+          """)
+  void andWhateverTheKeyIsLike(String column, String reference, boolean isRefused) {
+    String schema =
+        """
+        .stream signup(%1$s, depot: symbol owner, at: time clock)
+        .stream complaint(%1$s, depot: symbol owner, at: time clock)
+        .reference account(%2$s)
+        """
+            .formatted(column, reference);
+    String rules =
+        ".decl o(t: time) .output o o(t) :- signup{customer: c}, complaint{customer: c, at: t}.";
+    Result<Program> program =
+        Language.check(
+            Language.schema(new Source("schema.dl", schema)).orElseThrow(), new Source("p", rules));
+    var layout = new Layout.Fleet(2, LocalWork.ON_SHARDS).keeping(RETENTION);
+
+    assertThat(
+            NewRules.refusals(
+                program.orElseThrow(),
+                Compiler.compileAndExplain(program, layout, StartPoint.BEGINNING).orElseThrow(),
+                layout))
+        .hasSize(isRefused ? 1 : 0);
   }
 
   @Test

@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
-import dev.tallymark.language.core.Reference;
 import org.junit.jupiter.api.Test;
 
-/** Values that lie at a tally node, although nobody needs them or the fleet calls them purged. */
+/** Values that lie at a tally node, although nobody needs them. */
 class ValuesThatNobodyNeedsTest {
   private static final String LAST =
       """
@@ -31,24 +30,5 @@ class ValuesThatNobodyNeedsTest {
     assertThat(fleet.nodesWith("a secret customer"))
         .as("the nodes that have the customer")
         .isEmpty();
-  }
-
-  @Test
-  @KnownBug("the nodes that have a purged row")
-  void aPurgeIsReportedOnlyWhenItIsDone() {
-    fleet.retain(16_000);
-    fleet.change("account", false, "one who leaves", Reference.BEGINNING, "a secret tier", 1L);
-    fleet.change("account", true, "one who leaves", 10_000L, "", 0L);
-    fleet.deploy(
-        "tiers",
-        ".decl o(k: symbol) .output o o(k) :- booked{customer: c, at: t}, account{customer: c, tier: k} @ t.",
-        StartPoint.hidingBefore(1),
-        LocalWork.AT_DEPOTS);
-    fleet.close(100_000, "d000", "d001", OfficeFleet.OFFICE);
-    fleet.nodes.world.run(300_000);
-
-    if (fleet.purgedThrough() >= 10_000) {
-      assertThat(fleet.nodesWith("a secret tier")).as("the nodes that have a purged row").isEmpty();
-    }
   }
 }

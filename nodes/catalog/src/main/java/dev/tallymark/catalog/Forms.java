@@ -218,6 +218,7 @@ final class Forms {
         SurvivingCloses.writeAll(survived, out);
       }
       case Change.LoseReferences c -> out.octet(29).signed(c.through());
+      case Change.ReportPurged c -> out.octet(25).text(c.node()).signed(c.through());
       case Change.ReportEndedRows _ -> out.octet(27);
       case Change.ReportLostOffice c -> out.octet(26).flag(c.isLost());
       case Change.ReportRestore c -> out.octet(221).text(c.depot()).natural(c.epoch());
@@ -280,6 +281,7 @@ final class Forms {
               SurvivingCloses.readAll(in));
       case 76 -> new Change.ChooseAgain(in.natural());
       case 29 -> new Change.LoseReferences(in.signed());
+      case 25 -> new Change.ReportPurged(in.text(), in.signed());
       case 27 -> new Change.ReportEndedRows();
       case 26 -> new Change.ReportLostOffice(in.flag());
       case 221 -> new Change.ReportRestore(in.text(), in.natural());

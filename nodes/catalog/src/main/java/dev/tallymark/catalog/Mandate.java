@@ -40,6 +40,7 @@ public final class Mandate {
       case Change.ClearOldCopy clear -> isAt(fleet, node, clear.depot());
       case Change.LoseReferences _, Change.ReportEndedRows _, Change.ReportLostOffice _ ->
           fleet.office().filter(office -> office.nodes().contains(node)).isPresent();
+      case Change.ReportPurged report -> report.node().equals(node);
       case Change.ReportRestore report -> isAt(fleet, node, report.depot());
       case Change.ReportEndedFacts report -> isAt(fleet, node, report.depot());
       case Change.ReportDeadlines report -> isAt(fleet, node, report.depot());

@@ -87,6 +87,7 @@ record Proposal(long id, long basis, Change change, Rules rules) {
           Change.LoseReferences _,
           Change.ReportLostOffice _,
           Change.ReportEndedRows _,
+          Change.ReportPurged _,
           Change.ReportEndedFacts _,
           Change.ReportDeadlines _,
           Change.OfferJoin _,

@@ -21,6 +21,7 @@ import dev.tallymark.node.LineLimits;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.PurgeReporter;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.ledger.Account;
@@ -84,6 +85,9 @@ public final class DepotNode implements Depot {
     RevisionReport.serve(
         host, catalog, () -> false, () -> false, genesis.schemas()::digests, (_, _) -> {});
     StagedRows.dropAll(host.disk());
+    var purges = new PurgeReporter(host, catalog, () -> KeptRows.droppedThrough(log));
+    purges.follow(catalog.current());
+    catalog.watch(purges::follow);
     catalog.watch(_ -> catalogChanged());
     catalogChanged();
   }

@@ -6,6 +6,7 @@ import dev.tallymark.depot.log.ReferenceIndex;
 import dev.tallymark.depot.log.Streams;
 import dev.tallymark.engine.ReferenceRow;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +81,20 @@ final class KeptRows implements Reaper.Ripe {
     return streams.all().stream()
         .filter(stream -> streams.isReference(stream) && !Streams.isCompanion(stream))
         .toList();
+  }
+
+  /** No row that ended by this time is in this copy of the log, or can still come to it. */
+  static long droppedThrough(Log log) {
+    long through = Time.FOR_EVER;
+    for (int stream : referencesOf(log.streams())) {
+      long closed = Mark.of(log.marks(), stream).through();
+      // A reference that nobody feeds must not hold the others up.
+      if (closed != Time.NEVER) {
+        OptionalLong first = log.index().references().firstUnpurged(stream, Time.NEVER);
+        through = Math.min(through, Math.min(closed, first.orElse(Time.FOR_EVER) - 1));
+      }
+    }
+    return through;
   }
 
   /** False if it has kept every change so far. */

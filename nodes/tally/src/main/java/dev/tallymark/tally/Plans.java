@@ -52,6 +52,7 @@ final class Plans {
   private final AtomicInteger helping = new AtomicInteger();
   private final Map<Long, Planned> plans = new ConcurrentHashMap<>();
   private final BorrowedOutputs borrowed;
+  private final KeyKeepers keyKeepers = new KeyKeepers();
   private final AtomicReference<@Nullable Fleet> newest = new AtomicReference<>();
 
   private volatile @Nullable Fleet latest;
@@ -158,6 +159,10 @@ final class Plans {
         });
   }
 
+  KeyKeepers keyKeepers() {
+    return keyKeepers;
+  }
+
   private void help(Clock helper, Queue<Deployment> wanted) {
     if (wanted.poll() instanceof Deployment program) {
       var _ = of(program);
@@ -203,6 +208,7 @@ final class Plans {
     }
     boolean someAreUnusable =
         troubled.stream().flatMap(Deployment::runs).anyMatch(run -> !of(run).knowsOutputs());
+    keyKeepers.follow(fleet, this::of);
     CappedRules.Findings forbidden = cappedRules.in(fleet);
     node.after(
         0,

@@ -14,6 +14,7 @@ import dev.tallymark.node.line.ReplyBundles;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Suspended;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.disclose.DisclosureLimits;
 import dev.tallymark.tally.twin.KnownPoints;
 import dev.tallymark.tally.twin.Lacks;
@@ -211,6 +212,10 @@ final class ShardThread {
   /** Whether its twin, if it has one, goes by that version of the catalog or a later one. */
   boolean hasFollowed(long version) {
     return followedVersion >= version;
+  }
+
+  long purgedThrough() {
+    return slot instanceof TwinSlot place ? place.purgedThrough() : Time.NEVER;
   }
 
   boolean isOutOfRoom() {

@@ -423,6 +423,11 @@ public interface Tally {
     return List.of();
   }
 
+  /** Those that keep a reference's keys for ever, so that no purge is done while they run. */
+  default List<String> programsKeepingKeys() {
+    return List.of();
+  }
+
   /** The sites that need an operator, as far as this node knows without asking. */
   default List<SiteTrouble> troubles() {
     return List.of();

@@ -22,6 +22,7 @@ import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.PlacedShard;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Priority;
+import dev.tallymark.node.fleet.PurgeReporter;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.ledger.LedgerCopies;
 import dev.tallymark.node.line.ReplyBundles;
@@ -93,7 +94,7 @@ public final class TallyNode implements Tally {
   private final long heapBytes;
   private final long diskQuotaBytes;
   private final HostedGenerations hosted;
-  private final ErasureWithoutTwins erasure;
+  private final PurgeReporter purges;
   private final Map<LaneShard, TrimmedPartsProof> proofs = new HashMap<>();
   private final Answers answers;
   private final Inquiries inquiries;
@@ -206,7 +207,8 @@ public final class TallyNode implements Tally {
             recovery::mayLackAnswers);
     restarts = new ProgramRestarts(host.clock(), catalog, plans, progressPoll, replacements);
     replanner = new Replanner(host.clock(), catalog, restarts);
-    erasure = new ErasureWithoutTwins(host.name(), host.disk());
+    purges = new PurgeReporter(host, catalog, this::purgedThrough);
+    purges.follow(catalog.current());
     hosted =
         new HostedGenerations(
             host,
@@ -663,6 +665,20 @@ public final class TallyNode implements Tally {
     }
   }
 
+  private long purgedThrough() {
+    return plans
+        .keyKeepers()
+        .holdBack(
+            hosted.slots().values().stream()
+                .mapToLong(ShardThread::purgedThrough)
+                .reduce(catalog.current().retention().purgedThrough(), Math::min));
+  }
+
+  @Override
+  public List<String> programsKeepingKeys() {
+    return plans.keyKeepers().names();
+  }
+
   private void follow(Fleet fleet) {
     if (fleet.generations().leaving().isPresent()) {
       Priority.BY_PRIORITY.forEach(this::hasCaughtUp);
@@ -671,7 +687,7 @@ public final class TallyNode implements Tally {
     isolation.follow(fleet);
     answers.follow(fleet);
     hosted.follow(fleet);
-    erasure.follow(fleet);
+    purges.follow(fleet);
     for (LaneShard place : List.copyOf(proofs.keySet())) {
       if (hosted.slot(place).isEmpty()) {
         requireNonNull(proofs.remove(place)).stop();

@@ -15,6 +15,7 @@ import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.Invariant;
+import dev.tallymark.seal.Time;
 import dev.tallymark.storage.DamagedFile;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.TwinState.Copying;
@@ -96,6 +97,7 @@ final class TwinSlot {
   private volatile Hindrance hindrance = Hindrance.NONE;
   private volatile long bytes;
   private volatile boolean holdsACopy = true;
+  private volatile long purgedThrough = Time.NEVER;
   private final AwaitedStep awaited;
   private volatile Optional<String> awaitedCopy = Optional.empty();
 
@@ -162,6 +164,11 @@ final class TwinSlot {
   /** Likewise. It keeps the copy of a shard that has left until both new twins are good. */
   boolean holdsACopy() {
     return holdsACopy;
+  }
+
+  /** Likewise: it has deleted every reference's row that ended by this time. */
+  long purgedThrough() {
+    return purgedThrough;
   }
 
   /** What to do, while its checkpoint is of no use and no other has come. Any thread may ask. */
@@ -290,6 +297,7 @@ final class TwinSlot {
     if (!holdsUselessCheckpoint()) {
       awaitedCopy = Optional.empty();
     }
+    purgedThrough = store.files().purgedThrough(savedPurge(), this::filesInUse);
     wasOutOfRoom = twin().filter(Twin::isOutOfRoom).isPresent();
     bytes = StoredFile.bytesOf(store.savedFiles()) + twin().map(Twin::savedBytes).orElse(0L);
     hindrance = findHindrance();
@@ -311,6 +319,15 @@ final class TwinSlot {
     return DiskRoom.isShort(freeBytes(), shard.lane().priority())
         ? Hindrance.DISK
         : Hindrance.MEMORY;
+  }
+
+  /** Nothing is known of a checkpoint that it keeps, copies, or does not run. */
+  private long savedPurge() {
+    if (state instanceof Running running) {
+      long saved = running.twin.purgedThrough();
+      return store.mayHaveKept() || fetch().isPresent() ? Time.NEVER : saved;
+    }
+    return !isPlaced() && store.isEmpty() ? Time.FOR_EVER : Time.NEVER;
   }
 
   private String describeState() {

@@ -223,6 +223,12 @@ public interface Engine {
   /** No row that it can find in a table has a later stamp. Not during a run. */
   long latestStamp(String relation);
 
+  /**
+   * Of the changes of references that it has worked through, those up to this time have taken the
+   * rows that they end out of its own tables. Not during a run.
+   */
+  long endedRowsGoneThrough();
+
   /** About how many candidates wait for their needs. */
   long pendingCandidates();
 

@@ -56,6 +56,11 @@ public interface Disk {
   /** What has been deleted so far is to leave the files soon, and not only the reads. */
   default void eraseDeleted(Erasure erasure) {}
 
+  /** Calls back, later and on the node's thread, once every erasure ordered so far has ended. */
+  default void whenErased(Runnable done) {
+    sync(done);
+  }
+
   /** About how much of the disk its keys and values take. */
   default long bytes() {
     return 0;

@@ -34,6 +34,12 @@ public record Stage(
     return names;
   }
 
+  /** Whether it keeps rows of a reference in tables of its own, and erases those that end. */
+  public boolean erasesRows() {
+    return compactions.stream()
+        .anyMatch(one -> one instanceof Compaction.Superseded it && !it.columns().isEmpty());
+  }
+
   /** The same stage with other tables and steps. */
   public Stage with(List<Table> otherTables, List<List<Step>> otherStrata) {
     return new Stage(otherTables, otherStrata, sends, stateless, compactions);

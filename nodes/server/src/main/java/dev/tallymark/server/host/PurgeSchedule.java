@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
@@ -35,6 +37,11 @@ final class PurgeSchedule {
   private long orderedAt;
   private final Supplier<OptionalLong> periodMillis;
   private final LongSupplier freeBytes;
+
+  /** The first so many of those who wait came before the purge under way began. */
+  private int served;
+
+  private final List<Runnable> waiting = new ArrayList<>();
   private long wantedBytes;
   private long retryAtNanos;
 
@@ -66,7 +73,18 @@ final class PurgeSchedule {
         && (freeBytes.getAsLong() >= wantedBytes || System.nanoTime() - retryAtNanos >= 0);
   }
 
+  /** Runs the task once all that has been ordered is done, also before the last restart. */
+  synchronized void whenDone(Runnable task) {
+    if (Files.exists(order)) {
+      waiting.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  /** A purge begins. */
   synchronized Erasure due() {
+    served = waiting.size();
     return isPeriodOver() ? Erasure.ALL : ordered().orElse(Erasure.ALL);
   }
 
@@ -105,7 +123,11 @@ final class PurgeSchedule {
     wantedBytes = 0;
     if (order.toFile().lastModified() == orderedAt) {
       Files.deleteIfExists(order);
+      served = waiting.size();
     }
+    waiting.subList(0, served).forEach(Runnable::run);
+    waiting.subList(0, served).clear();
+    served = 0;
     if (erasure == Erasure.ALL) {
       Files.writeString(marker, "Deleted rows were last purged when this file was written.\n");
     }

@@ -463,6 +463,11 @@ final class RocksStore implements Store {
     }
   }
 
+  @Override
+  public void whenErased(Runnable done) {
+    purges.whenDone(done);
+  }
+
   private void purge() throws RocksDBException {
     Erasure erasure = purges.due();
     var purge = new StorePurge(db, freeBytes, erasure);

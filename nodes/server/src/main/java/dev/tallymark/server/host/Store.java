@@ -86,6 +86,11 @@ public interface Store extends AutoCloseable {
   /** See {@link dev.tallymark.node.Disk#eraseDeleted}. A later {@link #tidy} does it. */
   default void eraseDeleted(Erasure erasure) {}
 
+  /** Calls back on any thread, perhaps at once. */
+  default void whenErased(Runnable done) {
+    done.run();
+  }
+
   /** Gives back the room of what has been deleted in bulk. May run beside the other calls. */
   default void tidy() {}
 

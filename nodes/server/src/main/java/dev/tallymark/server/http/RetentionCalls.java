@@ -6,6 +6,7 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.MissingFacts;
+import dev.tallymark.node.fleet.PurgeReports;
 import dev.tallymark.node.fleet.PurgedRead;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.RetentionChanges;
@@ -158,11 +159,26 @@ final class RetentionCalls {
     if (retention.expiredThrough() != Time.NEVER) {
       body.put("expired_through", retention.expiredThrough());
     }
-    if (retention.purgedThrough() != Time.NEVER
-        && session.ask(machines -> machines.catalog().current().office().isPresent())) {
-      body.put(PURGED_THROUGH, retention.purgedThrough());
+    Fleet fleet = session.ask(machines -> machines.catalog().current());
+    if (fleet.retention().purgedThrough() != Time.NEVER && fleet.office().isPresent()) {
+      addPurge(fleet, session, body);
     }
     session.exchange().reply(200, body);
+  }
+
+  private static void addPurge(Fleet fleet, Session<Tally> session, ObjectNode body) {
+    body.put("purging_through", fleet.retention().purgedThrough());
+    if (PurgeReports.doneThrough(fleet) != Time.NEVER) {
+      body.put(PURGED_THROUGH, PurgeReports.doneThrough(fleet));
+    }
+    List<String> nodes = PurgeReports.awaited(fleet);
+    if (!nodes.isEmpty()) {
+      ObjectNode awaits = body.putObject("purge_awaits");
+      nodes.forEach(awaits.putArray("nodes")::add);
+      session
+          .ask(machines -> machines.role().programsKeepingKeys())
+          .forEach(awaits.putArray("programs")::add);
+    }
   }
 
   static Retention retention(Session<Tally> session) {

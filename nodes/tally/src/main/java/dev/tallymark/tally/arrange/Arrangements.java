@@ -478,6 +478,15 @@ public final class Arrangements {
     store.close();
   }
 
+  /** No arrangement has a reference's row that was replaced or deleted by this time. */
+  public long endedRowsGoneThrough() {
+    return store.all().stream()
+        .filter(one -> store.isOfAReference(one) && one.rows.rows() > 0)
+        .mapToLong(one -> one.purgedThrough)
+        .min()
+        .orElse(Time.FOR_EVER);
+  }
+
   public Census census() {
     return new Census(
         store.all().size(),

@@ -1,6 +1,7 @@
 package dev.tallymark.tally.copy;
 
 import dev.tallymark.node.Host;
+import dev.tallymark.seal.Time;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.StoredFile;
 import java.util.ArrayList;
@@ -47,6 +48,11 @@ public final class TwinFiles {
   /** By check that is under way: its files, but for those that have been replaced since. */
   private final Map<Long, Set<StoredFile>> beingChecked = new TreeMap<>();
 
+  /** A purge through the first time is done, and one through the second once these have gone. */
+  private Set<StoredFile> unswept = Set.of();
+
+  private long sweptThrough = Time.NEVER;
+  private long sweepingThrough = Time.NEVER;
   private long checks;
   private int urgentChecks;
   private long scrubAt;
@@ -140,6 +146,25 @@ public final class TwinFiles {
     if (!unneeded.isEmpty()) {
       host.disk().sync(() -> delete(Set.copyOf(unneeded), inUse.get()));
     }
+  }
+
+  /**
+   * Follows a purge from the checkpoint into the folder. To be called now and then.
+   *
+   * @param saved no file that is named or in use has a reference's row that ended by this time
+   * @return the same of all files
+   */
+  public long purgedThrough(long saved, Supplier<Set<StoredFile>> inUse) {
+    sweepingThrough = Math.min(sweepingThrough, saved);
+    sweptThrough = Math.min(sweptThrough, saved);
+    if (sweepingThrough == sweptThrough && saved > sweptThrough) {
+      sweepingThrough = saved;
+      unswept = Set.copyOf(unneeded(inUse.get()));
+    }
+    if (sweepingThrough > sweptThrough && folder.list().stream().noneMatch(unswept::contains)) {
+      sweptThrough = sweepingThrough;
+    }
+    return sweptThrough;
   }
 
   /** A copy that has begun meanwhile may want some of them. */

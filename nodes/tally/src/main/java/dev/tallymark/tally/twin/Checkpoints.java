@@ -2,7 +2,6 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.Alarm;
 import dev.tallymark.node.Blob;
-import dev.tallymark.node.Erasure;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Genesis;
@@ -13,7 +12,6 @@ import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
-import dev.tallymark.seal.Time;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.checkpoint.PlanFile;
 import dev.tallymark.tally.copy.TwinStore;
@@ -71,7 +69,6 @@ final class Checkpoints {
       byte[] given,
       Runnable pledge,
       long version,
-      long purgedThrough,
       Blob.Draft draft,
       ProgramSaves programs) {}
 
@@ -124,6 +121,7 @@ final class Checkpoints {
   private final Evaluations evaluations;
   private final Places places;
   private final DiskRoom room;
+  private final SavedPurge purge;
   private final BooleanSupplier isFirstTwin;
   private final boolean isCritical;
   private final Alarm step;
@@ -137,9 +135,6 @@ final class Checkpoints {
   private long stepEndedAt;
   private long syncedBytes;
   private boolean unsaved;
-
-  /** Earlier checkpoints may have a reference's rows, so each purge has them leave the files. */
-  private long erasedThrough = Time.NEVER;
 
   /** An operator waits for the next checkpoint to begin, or for the one under way to end. */
   private boolean mustBegin;
@@ -159,12 +154,14 @@ final class Checkpoints {
       Evaluations evaluations,
       Places places,
       DiskRoom room,
+      SavedPurge purge,
       BooleanSupplier isFirstTwin) {
     this.host = host;
     this.store = store;
     this.evaluations = evaluations;
     this.places = places;
     this.room = room;
+    this.purge = purge;
     schemas = genesis.schemas();
     statics = genesis.knownStatics();
     this.isFirstTwin = isFirstTwin;
@@ -315,7 +312,7 @@ final class Checkpoints {
       }
       return;
     }
-    unsaved |= saving == null && evaluations.retention().erasableThrough() > erasedThrough;
+    unsaved |= saving == null && purge.hasUnsavedStep();
     if ((saving != null || unsaved) && !hasRoom()) {
       places.makeRoom();
       step.within(RETRY_MILLIS);
@@ -409,6 +406,7 @@ final class Checkpoints {
       saving.programs.abandon();
       saving.draft.discard();
       evaluations.arrangements().abandonCheckpoint();
+      purge.checkpointAbandoned();
       saving = null;
       unsaved = true;
     }
@@ -431,6 +429,7 @@ final class Checkpoints {
     var given = new Out();
     places.writeGiven(given);
     evaluations.arrangements().beginCheckpoint();
+    purge.checkpointBegun();
     unsaved = false;
     spentMillis = 0;
 
@@ -443,7 +442,6 @@ final class Checkpoints {
         given.toBytes(),
         places.pledge(),
         evaluations.version(),
-        evaluations.retention().erasableThrough(),
         draft,
         new ProgramSaves(evaluations, store.files().folder(), draft, host.clock()));
   }
@@ -471,10 +469,7 @@ final class Checkpoints {
     saving.draft.commit(
         List.of(out -> out.write(all.toBytes()), out -> out.write(programs)),
         store.naming(rows.files()));
-    if (saving.purgedThrough > erasedThrough) {
-      erasedThrough = saving.purgedThrough;
-      host.disk().eraseDeleted(Erasure.atATallyNode(evaluations.retention()));
-    }
+    purge.checkpointWritten();
     spentMillis += saving.draft.bytes() / PIECE_BYTES_PER_MILLI;
     room.saved(saves.savedBytes(), saves.savedStateBytes());
     places.committed(

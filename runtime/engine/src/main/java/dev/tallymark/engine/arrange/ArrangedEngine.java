@@ -658,6 +658,11 @@ public final class ArrangedEngine implements Engine {
   }
 
   @Override
+  public long endedRowsGoneThrough() {
+    return engine.endedRowsGoneThrough();
+  }
+
+  @Override
   public long latestStamp(String relation) {
     return wiring.tables.get(relation) instanceof ArrangedTable table
         ? table.arrangement().greatestClock()

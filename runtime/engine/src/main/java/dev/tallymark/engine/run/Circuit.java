@@ -118,9 +118,7 @@ final class Circuit implements QueryBuilder.Sources {
     this.inPlace = inPlace;
     this.machine = machine;
     shape = new Shape(stage);
-    erasesRows =
-        stage.compactions().stream()
-            .anyMatch(one -> one instanceof Compaction.Superseded it && !it.columns().isEmpty());
+    erasesRows = stage.erasesRows();
     context = new Waiting.Context(machine, schema, this);
     for (Table table : stage.tables()) {
       var live = new LiveTable(table, machine, agenda);

@@ -30,6 +30,7 @@ final class Compactor implements Holder {
   private final long[] later;
 
   private final int[] columns;
+  private final boolean isOfAReference;
 
   Compactor(
       Machine machine,
@@ -46,6 +47,7 @@ final class Compactor implements Holder {
         compaction.columns().isEmpty()
             ? IntStream.range(0, tuple.length).toArray()
             : compaction.columns().stream().mapToInt(Integer::intValue).toArray();
+    isOfAReference = !compaction.columns().isEmpty();
     later = new long[columns.length];
     byKey =
         table
@@ -59,6 +61,21 @@ final class Compactor implements Holder {
   /** The query's results are a new row of the superseding table. */
   void add(Query successor) {
     expiry.admit(successors.add(successor.results(), Time.NEVER, Need.NOTHING));
+  }
+
+  /** A deletion is held with the time after its own, since it ends itself too. */
+  long endedRowsGoneThrough() {
+    long through = Time.FOR_EVER;
+    Rows rows = successors.rows();
+    for (int row = rows.after(Rows.NONE);
+        isOfAReference && row != Rows.NONE;
+        row = rows.after(row)) {
+      successors.read(row, later);
+      for (int column = 0; column < columns.length; column++) {
+        through = columns[column] == timeColumn ? Math.min(through, later[column] - 2) : through;
+      }
+    }
+    return through;
   }
 
   private void supersede(int successor) {

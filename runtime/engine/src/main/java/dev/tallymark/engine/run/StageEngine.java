@@ -710,6 +710,14 @@ public final class StageEngine implements Engine {
   }
 
   @Override
+  public long endedRowsGoneThrough() {
+    return circuit.holders.stream()
+        .mapToLong(one -> one instanceof Compactor it ? it.endedRowsGoneThrough() : Time.FOR_EVER)
+        .min()
+        .orElse(Time.FOR_EVER);
+  }
+
+  @Override
   public long latestStamp(String relation) {
     Store store = circuit.store(relation);
     long latest = Time.NEVER;

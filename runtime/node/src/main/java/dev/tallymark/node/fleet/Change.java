@@ -205,6 +205,9 @@ public sealed interface Change {
   /** A purge at the office has taken a row, so the tally nodes may have such rows too. */
   record ReportEndedRows() implements Change {}
 
+  /** The node's files have no row of a reference that was replaced or deleted by this time. */
+  record ReportPurged(String node, long through) implements Change {}
+
   /** Neither member of the office has its log, or it has served again for a while. */
   record ReportLostOffice(boolean isLost) implements Change {}
 

@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
  *     catalog takes no program that would read at or below it, so the two cannot race (I8).
  * @param purgedThrough the same for the rows of references that were replaced or deleted by then,
  *     and for reads as of that time. It is no earlier, and may be later: a purge expires no fact.
+ * @param reports how much of that purge is done
  * @param hasEndedRows whether any purge has had a row to take. Until then no file is rewritten.
  * @param isOfficeLost whether the office has found that it has no log. Its readers will be run
  *     again from their progress, so no further fact expires while there are any.
@@ -28,7 +29,8 @@ public record Retention(
     long expiredThrough,
     long purgedThrough,
     boolean hasEndedRows,
-    boolean isOfficeLost) {
+    boolean isOfficeLost,
+    PurgeReports reports) {
   public static final Retention FOR_EVER =
       new Retention(OptionalLong.empty(), OptionalLong.empty(), Time.NEVER);
 
@@ -40,12 +42,12 @@ public record Retention(
   }
 
   public Retention(OptionalLong factsMillis, OptionalLong answersMillis, long expiredThrough) {
-    this(factsMillis, answersMillis, expiredThrough, Time.NEVER, false, false);
+    this(factsMillis, answersMillis, expiredThrough, Time.NEVER, false, false, PurgeReports.NONE);
   }
 
   Retention expiring(long through) {
     return new Retention(
-        factsMillis, answersMillis, through, purgedThrough, hasEndedRows, isOfficeLost);
+        factsMillis, answersMillis, through, purgedThrough, hasEndedRows, isOfficeLost, reports);
   }
 
   Retention purging(long through) {
@@ -55,17 +57,29 @@ public record Retention(
         expiredThrough,
         Math.max(purgedThrough, through),
         hasEndedRows,
-        isOfficeLost);
+        isOfficeLost,
+        reports);
   }
 
   Retention withEndedRows() {
     return new Retention(
-        factsMillis, answersMillis, expiredThrough, purgedThrough, true, isOfficeLost);
+        factsMillis, answersMillis, expiredThrough, purgedThrough, true, isOfficeLost, reports);
   }
 
   Retention withOfficeLost(boolean isLost) {
     return new Retention(
-        factsMillis, answersMillis, expiredThrough, purgedThrough, hasEndedRows, isLost);
+        factsMillis, answersMillis, expiredThrough, purgedThrough, hasEndedRows, isLost, reports);
+  }
+
+  Retention with(PurgeReports newer) {
+    return new Retention(
+        factsMillis,
+        answersMillis,
+        expiredThrough,
+        purgedThrough,
+        hasEndedRows,
+        isOfficeLost,
+        newer);
   }
 
   /** Each rise of this time has the tally nodes rid their files of what they have deleted. */
@@ -129,7 +143,8 @@ public record Retention(
   }
 
   public Retention keeping(OptionalLong facts, OptionalLong answers) {
-    return new Retention(facts, answers, expiredThrough, purgedThrough, hasEndedRows, isOfficeLost);
+    return new Retention(
+        facts, answers, expiredThrough, purgedThrough, hasEndedRows, isOfficeLost, reports);
   }
 
   /**
@@ -162,8 +177,11 @@ public record Retention(
 
   public void write(Out out) {
     out.natural(factsMillis.orElse(0)).natural(answersMillis.orElse(0)).signed(expiredThrough);
-    if (purgedThrough > expiredThrough || hasEndedRows || isOfficeLost) {
-      out.signed(purgedThrough).flag(hasEndedRows).flag(isOfficeLost);
+    if (purgedThrough > expiredThrough
+        || hasEndedRows
+        || isOfficeLost
+        || !reports.equals(PurgeReports.NONE)) {
+      reports.write(out.signed(purgedThrough).flag(hasEndedRows).flag(isOfficeLost));
     }
   }
 
@@ -175,7 +193,8 @@ public record Retention(
         in.signed(),
         in.hasMore() ? in.signed() : Time.NEVER,
         in.hasMore() && in.flag(),
-        in.hasMore() && in.flag());
+        in.hasMore() && in.flag(),
+        in.hasMore() ? PurgeReports.read(in) : PurgeReports.NONE);
   }
 
   /** Zero stands for no limit. */

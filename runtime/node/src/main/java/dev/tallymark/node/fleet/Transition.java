@@ -137,6 +137,13 @@ public record Transition(Fleet fleet, Outcome outcome) {
           fleet.retention().hasEndedRows()
               ? unchanged(fleet, true)
               : changed(fleet.with(fleet.version() + 1, fleet.retention().withEndedRows()));
+      case Change.ReportPurged report ->
+          fleet.retention().reports().of(report.node()) == report.through()
+              ? unchanged(fleet, true)
+              : changed(
+                  fleet.with(
+                      fleet.version() + 1,
+                      fleet.retention().with(PurgeReports.after(fleet, report))));
       case Change.ReportRestore(String depot, long epoch) ->
           SiteChanges.note(fleet, depot, history -> history.restoredIn(epoch));
       case Change.ReportEndedFacts(String depot, EndedFacts ended) ->

@@ -97,8 +97,9 @@ class ErasureIT {
       }
 
       cluster.closeAll(START + 8 * HOUR);
+      Shell.eventually("the purge's report", this::isPurgeReported);
       for (String node : NODES) {
-        await(node, secrets(true), Set.of());
+        assertThat(FileSearch.found(cluster.node(node).data(), secrets(true))).as(node).isEmpty();
         await(node, secrets(false), secrets(false));
       }
 
@@ -116,6 +117,11 @@ class ErasureIT {
       }
       expectNoRetentionBesideALateReader();
     }
+  }
+
+  private boolean isPurgeReported() throws Exception {
+    var reply = cluster.node("t0").as(cluster.adminToken()).insist("GET", "/v1/retention", "");
+    return reply.is(200).json().path("purged_through").asLong(0) >= DELETED_AT;
   }
 
   private void expectNoRetentionBesideALateReader() throws Exception {

@@ -1,0 +1,106 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.OfficeFleet.OFFICE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.fakes.Machine;
+import dev.tallymark.language.core.Reference;
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.PurgeReports;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A purge is reported only once no node has its rows, and then it is. */
+class PurgeReportTest {
+  private static final long DELETED_AT = 10_000;
+  private static final String SECRET = "a secret name";
+  private static final String SHARED =
+      ".decl o(n: symbol) .output o o(n) :- booked{customer: c, at: t}, person{id: p, name: n} @ t, scan{parcel: p, at: t}.";
+  private static final String OWN =
+      ".decl o(n: symbol) .output o o(n) :- booked{at: t}, person{mail: m, name: n} @ t, contains(\"@\", m).";
+  private static final String JOIN =
+      ".decl o(s: symbol) .output o o(s) :- scan{parcel: p, status: s}, booked{parcel: p}.";
+
+  private final OfficeFleet fleet = new OfficeFleet(1, 3, 3, 1).withOffice();
+
+  PurgeReportTest() {
+    fleet.retain(16_000);
+    fleet.change("person", false, "one who leaves", Reference.BEGINNING, SECRET, "a@b");
+    fleet.change("person", true, "one who leaves", DELETED_AT, "", "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SHARED, OWN})
+  void itWaitsForAReaderThatASilentDepotHoldsBack(String rules) {
+    deploy("names", rules);
+    fleet.close(100_000, "d000", "d001", OFFICE);
+    watch();
+    assertThat(fleet.purgedThrough()).isGreaterThanOrEqualTo(DELETED_AT);
+    assertThat(fleet.nodesWith(SECRET)).containsExactly("t0", "t1");
+    assertThat(PurgeReports.awaited(fleet.nodes.catalog.fleet())).containsExactly("t0", "t1");
+
+    fleet.close(100_000, "d002");
+    watch();
+    assertThat(fleet.reportedPurge()).isEqualTo(fleet.purgedThrough());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t0", "t2", "office-b"})
+  void andForANodeThatIsDown(String name) {
+    deploy("names", SHARED);
+    closeAll(12_000);
+    watch();
+    Machine<?> node = name.startsWith("t") ? fleet.nodes.tally(name) : fleet.nodes.member(name);
+    node.crash();
+    fleet.close(100_000, "d000", "d001", "d002");
+    watch();
+    assertThat(fleet.reportedPurge()).isLessThan(DELETED_AT);
+
+    node.start();
+    fleet.close(100_000, OFFICE);
+    watch();
+    assertThat(fleet.reportedPurge())
+        .isEqualTo(fleet.purgedThrough())
+        .isGreaterThanOrEqualTo(DELETED_AT);
+  }
+
+  @Test
+  void andForAJoinWhoseColumnOnlyAnotherProgramShowsToHaveKeys() {
+    Deployment join = deploy("join", JOIN);
+    deploy(
+        "tiers",
+        ".decl o(k: symbol) .output o o(k) :- scan{status: c, at: t}, account{customer: c, tier: k} @ t.");
+    closeAll(100_000);
+    watch();
+    assertThat(fleet.reportedPurge()).isLessThan(DELETED_AT);
+    assertThat(fleet.nodes.tally("t2").node().programsKeepingKeys()).containsExactly("join");
+
+    fleet.nodes.catalog.apply(new Change.RemoveProgram(join.origin()));
+    fleet.nodes.settle();
+    fleet.change("person", true, "another", 110_000L, "", "");
+    closeAll(200_000);
+    watch();
+    assertThat(fleet.reportedPurge()).isEqualTo(fleet.purgedThrough()).isGreaterThan(100_000);
+  }
+
+  private Deployment deploy(String name, String rules) {
+    return fleet.deploy(name, rules, StartPoint.hidingBefore(1), LocalWork.ON_SHARDS);
+  }
+
+  private void closeAll(long through) {
+    fleet.close(through, "d000", "d001", "d002", OFFICE);
+  }
+
+  private void watch() {
+    for (int step = 0; step < 1_500; step++) {
+      fleet.nodes.world.run(200);
+      if (fleet.reportedPurge() >= DELETED_AT) {
+        assertThat(fleet.nodesWith(SECRET)).as("the nodes that have a purged row").isEmpty();
+      }
+    }
+  }
+}
