@@ -12,7 +12,7 @@ An office that lost both disks never served again. A depot escapes by taking a n
 | **Write the log that a purge would leave if it kept no row** | chosen |
 
 The new log has the old name, and starts 2^32 entries on. Everything else then follows from rules that had tests already. Every point that anybody has seen lies before its start, and so passes. An old disk is a copy that is far behind. A twin with old rows has been overtaken by a purge, and is refused. Programs that read no reference skip ahead. `purgedThrough` bars reads of the past, and a claim holds each reference's closes until its snapshot.
-Two members that are both given the permit write the same log. The one new step at the tally nodes is that a reader which the office refuses is resumed from its progress, as one is after a write-off.
+Two members that are both given the permit write the same log. At first a reader which the office refused was resumed from its progress, as one is after a write-off. It now [keeps its state](readers-keep-their-state-when-the-office-is-lost.md), which has replaced what the next section describes.
 
 ## The millisecond
 We first closed the new log where the old one had been closed, at C. Every reader was then suspended: its progress is C, so it goes on with a read as of C + 1, which sees the changes through C, and those were lost.
@@ -32,7 +32,6 @@ So the log is closed through C − 1. No twin minds that a close goes back, sinc
 
 ## What it does not do
 - It uses no backup by itself. The design had answers from an older backup carry `written_off` until a snapshot came. `salvage` prints that backup as a snapshot instead, so stale rows are the operator's choice, and no answer has a label.
-- A reader is run again from its progress, so it needs the facts of the outage. [Expiry waits for it](bugs/facts-expired-while-the-office-was-lost.md), but only once a member has told of the loss. That and the millisecond are known bugs in `LostOfficeTest`.
 - A close that only a question had seen, and no twin, is not known.
 - Like a write-off, it ends the fleet's being replayable.
 

@@ -21,3 +21,5 @@
 **Tests.** `LostOfficeTest`, with a mutant. Its known bug about expiry now has the members away.
 
 **Cost.** While the office is lost, facts outlast their retention at the depots.
+
+**Since then** readers [keep their state](../readers-keep-their-state-when-the-office-is-lost.md), which cures both, and `ReportLostOffice` is gone.

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both members of the office lose their disks. */
 class LostOfficeTest {
@@ -124,23 +125,49 @@ class LostOfficeTest {
   }
 
   @Test
-  void aReaderThatStillNeedsTheLostRowsIsSuspended() {
+  void aReaderThatStillNeedsTheLostRowsHasThem() {
     Deployment tiers = fleet.deploy("tiers", TIERS);
     fleet.close(5_000, "d000", "d001");
     fleet.close(10_000, OFFICE);
     rest();
     lose(null);
+    acceptLoss(List.of("office-a"));
+    new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
+    fleet.send("booked", "p", "d000", 7_000L, "ann");
+    fleet.send("booked", "q", "d000", 10_002L, "ann");
+    fleet.close(20_000, "d000", "d001", OFFICE);
+    rest();
 
+    assertThat(fleet.rows(tiers))
+        .containsExactlyInAnyOrder(List.of("p", "gold"), List.of("q", "new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTwinThatHasMissedAChangeDoesNotGoOnWithoutIt(boolean haveAll) {
+    Deployment tiers = fleet.deploy("tiers", TIERS);
+    fleet.close(5_000, "d000", "d001", OFFICE);
+    rest();
+    List<String> behind = haveAll ? List.of("t0", "t1", "t2") : List.of("t1");
+    List<FakeDisk.Copy> disks =
+        behind.stream().map(it -> fleet.nodes.tally(it).disk().copy()).toList();
+    fleet.change("account", false, "ann", 6_000L, "later", 1L);
+    fleet.close(10_000, OFFICE);
+    rest();
+    site(OFFICE).forEach(member -> fleet.nodes.member(member).crash());
+    for (int node = 0; node < behind.size(); node++) {
+      fleet.nodes.tally(behind.get(node)).restore(disks.get(node));
+      fleet.nodes.tally(behind.get(node)).start();
+    }
+    lose(null);
     acceptLoss(List.of("office-a"));
     new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
     fleet.send("booked", "p", "d000", 7_000L, "ann");
     fleet.close(20_000, "d000", "d001", OFFICE);
     rest();
 
-    assertThat(fleet.nodes.tally("t0").node().suspended(tiers))
-        .asString()
-        .contains("later `start`");
-    assertThat(fleet.rows(tiers)).isEmpty();
+    // What no tally node has seen is part of the outage, which the snapshot is to judge.
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", haveAll ? "new" : "later"));
   }
 
   @Test
@@ -156,7 +183,7 @@ class LostOfficeTest {
     assertThat(health("office-a")).asString().contains("delete the programs [old]");
     fleet.nodes.catalog.apply(new Change.RemoveProgram(old.origin()));
     rest();
-    Deployment tiers = deployAfter(10_000, "tiers", TIERS);
+    Deployment tiers = deployAfter(10_001, "tiers", TIERS);
     new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
     fleet.send("booked", "p", "d000", 15_000L, "ann");
     fleet.close(20_000, "d000", "d001", OFFICE);
@@ -182,12 +209,11 @@ class LostOfficeTest {
     fleet.close(20_000, OFFICE);
     rest();
 
-    assertThat(fleet.purgedThrough()).isEqualTo(10_000);
+    assertThat(fleet.purgedThrough()).isEqualTo(10_001);
     assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "new"));
   }
 
   @Test
-  @KnownBug("some elements were not expected")
   void aFactJustAfterTheLostCloseKeepsItsOneRow() {
     Deployment tiers = fleet.deploy("tiers", TIERS);
     fleet.send("booked", "p", "d000", 10_001L, "ann");
@@ -206,6 +232,7 @@ class LostOfficeTest {
 
   @Test
   void aReaderOutlastsAnOutageThatIsLongerThanTheRetention() {
+    fleet.change("account", false, "bob", Reference.BEGINNING, "lost with the office", 1L);
     fleet.retain(16_000);
     Deployment tiers = deployAfter(0, "tiers", TIERS);
     fleet.close(10_000, "d000", "d001", OFFICE);
@@ -221,12 +248,16 @@ class LostOfficeTest {
     rest();
 
     assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "new"));
-    fleet.nodes.world.run(300_000);
     assertThat(expiredThrough()).isGreaterThanOrEqualTo(15_000);
+
+    fleet.send("booked", "q", "d000", 105_000L, "ann");
+    fleet.close(110_000, "d000", "d001", OFFICE);
+    rest();
+    assertThat(fleet.nodesWith("lost with the office")).isEmpty();
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "new"), List.of("q", "new"));
   }
 
   @Test
-  @KnownBug("could not find the following elements")
   void andOneInWhichNoMemberWasThereToTellOfTheLoss() {
     fleet.retain(16_000);
     Deployment tiers = deployAfter(0, "tiers", TIERS);
@@ -244,18 +275,6 @@ class LostOfficeTest {
     rest();
 
     assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "new"));
-  }
-
-  @Test
-  void aLostOfficeWithNoReaderHoldsNoExpiry() {
-    fleet.retain(16_000);
-    deployAfter(0, "seen", SEEN);
-    lose(null);
-    fleet.send("booked", "p", "d000", 15_000L, "ann");
-    fleet.close(100_000, "d000", "d001");
-    rest();
-
-    assertThat(expiredThrough()).isGreaterThanOrEqualTo(15_000);
   }
 
   private long expiredThrough() {

@@ -220,7 +220,6 @@ final class Forms {
       case Change.LoseReferences c -> out.octet(29).signed(c.through());
       case Change.ReportPurged c -> out.octet(25).text(c.node()).signed(c.through());
       case Change.ReportEndedRows _ -> out.octet(27);
-      case Change.ReportLostOffice c -> out.octet(26).flag(c.isLost());
       case Change.ReportRestore c -> out.octet(221).text(c.depot()).natural(c.epoch());
       case Change.ReportEndedFacts c -> c.ended().write(out.octet(222).text(c.depot()));
       case Change.ReportDeadlines c -> c.deadlines().write(out.octet(229).text(c.depot()));
@@ -283,7 +282,6 @@ final class Forms {
       case 29 -> new Change.LoseReferences(in.signed());
       case 25 -> new Change.ReportPurged(in.text(), in.signed());
       case 27 -> new Change.ReportEndedRows();
-      case 26 -> new Change.ReportLostOffice(in.flag());
       case 221 -> new Change.ReportRestore(in.text(), in.natural());
       case 222 -> new Change.ReportEndedFacts(in.text(), EndedFacts.read(in));
       case 229 -> new Change.ReportDeadlines(in.text(), SiteDeadlines.read(in));

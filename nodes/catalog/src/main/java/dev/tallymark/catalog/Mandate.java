@@ -38,7 +38,7 @@ public final class Mandate {
       case Change.ChangePair pair -> isAt(fleet, node, pair.depot());
       case Change.ReportOldCopy report -> isAt(fleet, node, report.depot());
       case Change.ClearOldCopy clear -> isAt(fleet, node, clear.depot());
-      case Change.LoseReferences _, Change.ReportEndedRows _, Change.ReportLostOffice _ ->
+      case Change.LoseReferences _, Change.ReportEndedRows _ ->
           fleet.office().filter(office -> office.nodes().contains(node)).isPresent();
       case Change.ReportPurged report -> report.node().equals(node);
       case Change.ReportRestore report -> isAt(fleet, node, report.depot());

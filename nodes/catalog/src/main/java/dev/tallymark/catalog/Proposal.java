@@ -85,7 +85,6 @@ record Proposal(long id, long basis, Change change, Rules rules) {
           Change.ReportTail _,
           Change.ReportRestore _,
           Change.LoseReferences _,
-          Change.ReportLostOffice _,
           Change.ReportEndedRows _,
           Change.ReportPurged _,
           Change.ReportEndedFacts _,

@@ -165,9 +165,7 @@ final class Reaper {
     // The catalog hears first, so that it takes no program that would need what goes.
     long wanted = limits.closesByClock() ? due : Math.min(due, pastAllFacts(millis));
     wanted = Math.min(wanted, agreedDue(fleet, millis));
-    if (wanted > fleet.retention().expiredThrough()
-        && !awaitsTheOffice(fleet)
-        && hasUseFor(wanted, fleet)) {
+    if (wanted > fleet.retention().expiredThrough() && hasUseFor(wanted, fleet)) {
       propose(new Change.Expire(wanted, millis), fleet.sites().size());
     }
     if (isResting.getAsBoolean()) {
@@ -179,12 +177,6 @@ final class Reaper {
     } else if (aged.isDone() && survey.isReportedThrough(aged.through(), fleet)) {
       reap(aged, fleet);
     }
-  }
-
-  /** An office that is only off holds nothing up, since its readers keep their state. */
-  private static boolean awaitsTheOffice(Fleet fleet) {
-    return fleet.retention().isOfficeLost()
-        && fleet.runs().anyMatch(run -> run.firstRead() != Time.FOR_EVER);
   }
 
   private void surveyDeadlines() {

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class ReferencePurger {
   private static final long TICK_MILLIS = 1000;
 
-  /** Once a lost office has served for so long, its readers have been run again. */
-  private static final long TICKS_FOR_READERS = 300;
-
   /** So many entries are worth a purge that drops no row, since each new copy reads them all. */
   private static final long MANY_ENTRIES = 100_000;
 
@@ -59,7 +56,6 @@ final class ReferencePurger {
 
   private boolean isExpiring;
   private boolean ticking;
-  private long ticks;
 
   ReferencePurger(
       Host host, Catalog catalog, Log log, Lead lead, Reaper reaper, TimeLimits limits) {
@@ -83,9 +79,6 @@ final class ReferencePurger {
     ticking = false;
     catalogChanged();
     Fleet fleet = catalog.current();
-    if (++ticks > TICKS_FOR_READERS && fleet.retention().isOfficeLost()) {
-      reaper.propose(new Change.ReportLostOffice(false), 1);
-    }
     if (fleet.retention().factsMillis().isEmpty() || isExpiring || isSearching) {
       return;
     }

@@ -21,6 +21,7 @@ import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.Link;
+import dev.tallymark.node.link.LostLog;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.ProgramSet;
@@ -494,6 +495,15 @@ final class Feed {
     @Override
     public byte[] logEnd() {
       return encodedLogEnd();
+    }
+
+    @Override
+    public byte[] restart() {
+      var out = new Out();
+      if (LostLog.isFreshStart(log.start())) {
+        Sealer.reach(log, log.wholeFrom()).write(out);
+      }
+      return out.toBytes();
     }
 
     @Override

@@ -12,16 +12,19 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.fleet.QuestionName;
-import dev.tallymark.node.fleet.Retention;
+import dev.tallymark.node.link.LostLog;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Reach;
+import dev.tallymark.node.link.Route;
 import dev.tallymark.node.link.SeenPoints;
+import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Reply;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Lets an office whose log is lost go on, by the operator's word. A member asks every tally node
@@ -40,8 +43,8 @@ final class LostOffice {
   private final Runnable endSession;
   private final Map<String, SeenPoints> replies = new HashMap<>();
 
-  /** By stream, the closes that the twins have, as they say when they are greeted. */
-  private final Map<Integer, Long> twinsCloses = new HashMap<>();
+  /** The furthest that any twin has come, as they say when they are greeted. */
+  private Reach twins = Reach.START;
 
   /** The programs whose answers may rest on a close that the new log would take back. */
   private List<String> inTheWay = List.of();
@@ -77,13 +80,15 @@ final class LostOffice {
     }
   }
 
-  void receive(Reply fromTwin) {
-    if (self.site().isOffice() && fromTwin instanceof Reply.Open open) {
-      for (Reach reach : Order.decode(open.have()).have().reaches().toList()) {
-        for (int stream = 0; stream < reach.marks().size(); stream++) {
-          twinsCloses.merge(stream, reach.marks().get(stream).through(), Math::max);
-        }
-      }
+  void receive(String from, Route route, Reply fromTwin) {
+    if (round != SeenPoints.UNASKED && fromTwin instanceof Reply.Ack ack) {
+      // It says what it has only once its flow from the lost log has ended.
+      RestoreCheck.endFlow(self, from, route, ack);
+    } else if (self.site().isOffice() && fromTwin instanceof Reply.Open open) {
+      Order order = Order.decode(open.have());
+      twins =
+          Stream.concat(order.have().reaches(), order.rows().have().reaches())
+              .reduce(twins, (one, other) -> other.isAfter(one) ? other : one);
     }
   }
 
@@ -91,7 +96,7 @@ final class LostOffice {
   void forget() {
     round = SeenPoints.UNASKED;
     replies.clear();
-    twinsCloses.clear();
+    twins = Reach.START;
     greetings = 0;
     inTheWay = List.of();
     catalogIsFresh = false;
@@ -103,12 +108,6 @@ final class LostOffice {
   /** To be called often, while this is a member and neither member's copy will do. */
   void tick() {
     if (!self.site().isOffice() || self.site().log().isEmpty() || awaitsCatalog) {
-      return;
-    }
-    Retention retention = self.catalog.current().retention();
-    if (retention.factsMillis().isPresent() && !retention.isOfficeLost()) {
-      awaitsCatalog = true;
-      self.catalog.propose(new Change.ReportLostOffice(true), _ -> awaitsCatalog = false);
       return;
     }
     if (self.host.disk().permit() != Permit.REFERENCES_LOST) {
@@ -152,7 +151,8 @@ final class LostOffice {
     if (furthest <= near || (present == Time.NEVER && furthest != Time.FOR_EVER)) {
       return furthest;
     }
-    return twinsCloses.values().stream()
+    return twins.marks().stream()
+        .map(Mark::through)
         .filter(close -> close <= near && close >= Saturating.subtract(present, NEAR_MILLIS))
         .max(Long::compare)
         .orElse(present);
@@ -162,13 +162,17 @@ final class LostOffice {
     return replies.values().stream().mapToLong(SeenPoints::horizon).max().orElseThrow();
   }
 
+  private boolean twinsHaveTheLastClose() {
+    return twins.marks().stream().anyMatch(mark -> mark.through() == furthestClose());
+  }
+
   /** If no twin says which reference was closed furthest, it may be any. */
   private List<String> readersOfClosesAfter(long time, Fleet fleet) {
     long furthest = furthestClose();
     if (furthest <= time) {
       return List.of();
     }
-    boolean isKnown = twinsCloses.containsValue(furthest);
+    boolean isKnown = twinsHaveTheLastClose();
     Schema schema = self.log.streams().known().newest();
     return fleet
         .runs()
@@ -178,8 +182,7 @@ final class LostOffice {
                 OutsideRelations.of(new LinkedText(run.source())).stream()
                     .map(schema::streamNumber)
                     .filter(stream -> stream >= 0 && schema.isReference(stream))
-                    .anyMatch(
-                        stream -> !isKnown || twinsCloses.getOrDefault(stream, Time.NEVER) > time))
+                    .anyMatch(stream -> !isKnown || twins.mark(stream).through() > time))
         .map(Deployment::name)
         .distinct()
         .toList();
@@ -191,7 +194,14 @@ final class LostOffice {
       seen = Math.max(seen, reply.of(self.depot).position());
     }
     seen = Math.max(seen, self.oldCopies.required().map(LogPoint::position).orElse(0L));
-    var restart = new OfficeRestart(self.site().log().orElseThrow(), seen, lastClose());
+    boolean isKnown =
+        twinsHaveTheLastClose() && LostLog.eraOf(twins.position()) == LostLog.eraOf(seen);
+    var restart =
+        new OfficeRestart(
+            self.site().log().orElseThrow(),
+            seen,
+            lastClose(),
+            isKnown ? twins.marks() : List.of());
     inTheWay = readersOfClosesAfter(restart.closed(), fleet);
     if (!inTheWay.isEmpty()) {
       // The depots may close meanwhile, so it asks again.

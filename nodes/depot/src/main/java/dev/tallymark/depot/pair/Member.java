@@ -159,7 +159,7 @@ public final class Member {
   public void heardFromTwin(String from, Route route, Reply reply) {
     restoreCheck().ifPresent(check -> check.receive(from, route, reply));
     if (hasNoCopyThatWillDo()) {
-      lostOffice.receive(reply);
+      lostOffice.receive(from, route, reply);
     }
   }
 

@@ -178,7 +178,7 @@ final class RestoreCheck {
       return;
     }
     if (reply instanceof Reply.Ack ack) {
-      say(self, twin, new Forward.Gone(ack.flow()));
+      endFlow(self, from, route, ack);
     } else if (reply instanceof Reply.Open open && !mayYetTakeATail()) {
       weigh(Order.decode(open.have()).points().toList(), () -> agreed.add(twin));
       finishIfAllAgree();
@@ -273,6 +273,10 @@ final class RestoreCheck {
   static void greetTwins(Self self) {
     twinsIn(self.catalog.current())
         .forEach(twin -> say(self, twin, new Forward.Hello(self.site().epoch())));
+  }
+
+  static void endFlow(Self self, String node, Route route, Reply.Ack ack) {
+    say(self, new Twin(route, node), new Forward.Gone(ack.flow()));
   }
 
   private void finish(Optional<LogPoint> lacking) {

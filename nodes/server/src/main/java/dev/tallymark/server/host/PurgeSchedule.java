@@ -23,7 +23,9 @@ final class PurgeSchedule {
 
   private static final String ORDER = "to-purge";
 
-  /** Deletions that come in a row share a purge, which waits until they have paused this long. */
+  /**
+   * Deletions that come in a row share a purge, which waits for such a pause, unless it is awaited.
+   */
   private static final long QUIET_MILLIS = 3_000;
 
   /** RocksDB's own merges may make one smaller that has lacked the room. */
@@ -34,7 +36,7 @@ final class PurgeSchedule {
   /** While it exists a purge is owed. Its time is that of the last deletion that asked for one. */
   private final Path order;
 
-  private long orderedAt;
+  private boolean hasLaterOrder;
   private final Supplier<OptionalLong> periodMillis;
   private final LongSupplier freeBytes;
 
@@ -62,13 +64,16 @@ final class PurgeSchedule {
   synchronized void order(Erasure erasure) throws IOException {
     Erasure widest = ordered().filter(earlier -> earlier.compareTo(erasure) > 0).orElse(erasure);
     Files.writeString(order, widest.name());
+    hasLaterOrder = true;
     wantedBytes = 0;
   }
 
   synchronized boolean isDue() {
-    orderedAt = order.toFile().lastModified();
+    long orderedAt = order.toFile().lastModified();
     boolean isOrdered =
-        orderedAt != 0 && Math.abs(System.currentTimeMillis() - orderedAt) >= QUIET_MILLIS;
+        orderedAt != 0
+            && (!waiting.isEmpty()
+                || Math.abs(System.currentTimeMillis() - orderedAt) >= QUIET_MILLIS);
     return (isOrdered || isPeriodOver())
         && (freeBytes.getAsLong() >= wantedBytes || System.nanoTime() - retryAtNanos >= 0);
   }
@@ -85,6 +90,7 @@ final class PurgeSchedule {
   /** A purge begins. */
   synchronized Erasure due() {
     served = waiting.size();
+    hasLaterOrder = false;
     return isPeriodOver() ? Erasure.ALL : ordered().orElse(Erasure.ALL);
   }
 
@@ -121,7 +127,7 @@ final class PurgeSchedule {
 
   synchronized void done(Erasure erasure) throws IOException {
     wantedBytes = 0;
-    if (order.toFile().lastModified() == orderedAt) {
+    if (!hasLaterOrder) {
       Files.deleteIfExists(order);
       served = waiting.size();
     }

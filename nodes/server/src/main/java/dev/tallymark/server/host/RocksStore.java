@@ -62,6 +62,7 @@ final class RocksStore implements Store {
   private final MappedFiles files;
   private final LongSupplier freeBytes;
   private final PurgeSchedule purges;
+  private volatile Executor eraser = _ -> {};
   private final Pace pace = new Pace();
   private final DeletedRanges deletedRanges = new DeletedRanges();
   private final AtomicLong written = new AtomicLong();
@@ -416,9 +417,7 @@ final class RocksStore implements Store {
     try {
       deletedRanges.clear(db, this::bytes, writtenWhenTidied - before > BUSY_BYTES);
       eraseOldDamagedStores();
-      if (purges.isDue()) {
-        purge();
-      }
+      purgeIfDue();
       if (writtenWhenTidied - before <= BUSY_BYTES / 4) {
         flushIfNearlyFull();
       }
@@ -466,6 +465,25 @@ final class RocksStore implements Store {
   @Override
   public void whenErased(Runnable done) {
     purges.whenDone(done);
+    eraser.execute(
+        () -> {
+          try {
+            purgeIfDue();
+          } catch (RocksDBException e) {
+            throw failure(e);
+          }
+        });
+  }
+
+  @Override
+  public void eraseOn(Executor tidyingThread) {
+    eraser = tidyingThread;
+  }
+
+  private void purgeIfDue() throws RocksDBException {
+    if (purges.isDue()) {
+      purge();
+    }
   }
 
   private void purge() throws RocksDBException {

@@ -86,6 +86,9 @@ public interface Store extends AutoCloseable {
   /** See {@link dev.tallymark.node.Disk#eraseDeleted}. A later {@link #tidy} does it. */
   default void eraseDeleted(Erasure erasure) {}
 
+  /** An erasure that somebody waits for begins there at once, and not at the next tidying. */
+  default void eraseOn(Executor tidyingThread) {}
+
   /** Calls back on any thread, perhaps at once. */
   default void whenErased(Runnable done) {
     done.run();

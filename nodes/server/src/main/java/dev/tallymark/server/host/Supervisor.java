@@ -280,7 +280,9 @@ public final class Supervisor<R> {
     snapshots = new Snapshots(place, store, sides.getLast());
     sides.add(new SideThread("scrub", Priority.NORMAL, clock, network));
     scrubLater(store, sides.getLast());
-    tidyLater(store, sides.getLast());
+    SideThread tidying = sides.getLast();
+    store.eraseOn(task -> tidying.after(0, task));
+    tidyLater(store, tidying);
     if (!whole) {
       sides
           .getLast()

@@ -106,6 +106,11 @@ final class RowFrontier {
     }
   }
 
+  /** The arrangement needs nothing of the log before that. The flow must then be opened anew. */
+  void skip(String depot, long arrangement, Reach reach) {
+    source(depot).place(arrangement, reach);
+  }
+
   void fence(String depot) {
     backfilling = null;
     source(depot).fenced = true;

@@ -2,9 +2,11 @@ package dev.tallymark.tally.arrange;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Item;
+import dev.tallymark.node.link.LostLog;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.RowOrder;
@@ -333,6 +335,30 @@ public final class RowIntake {
     }
     one.cut = newest;
     return newest;
+  }
+
+  /**
+   * The office has lost its log, and the new one will bring a snapshot of each reference. An
+   * arrangement that has just what the lost log had closed goes on in the new one, with its
+   * readers' states. Says whether there was any.
+   */
+  public boolean goOnInNewLog(String office, Reach restart, Schema schema) {
+    boolean any = false;
+    for (SharedArrangement one : store.all()) {
+      int stream = one.spec().stream();
+      Reach reach = frontier.coverage(office).of(one.id);
+      if (store.isOfAReference(one)
+          && one.supply.phase == Supply.Phase.ORDERED
+          && LostLog.leadsTo(reach, restart, stream)
+          && one.rows.greatestClock() <= reach.mark(stream).through()) {
+        LostKeys.delete(one, restart.mark(stream).through() + 1, schema, store::makeRoom);
+        frontier.skip(office, one.id, restart);
+        appended = true;
+        grown.add(one);
+        any = true;
+      }
+    }
+    return any;
   }
 
   /**

@@ -212,6 +212,13 @@ final class Checkpoints {
     }
   }
 
+  /** The next one begins now if there is anything to save, unless the last was costly. */
+  void skipRestIfCheap() {
+    if (saving == null && unsaved && CHECKPOINT_REST * spentMillis <= RETRY_MILLIS) {
+      step.within(0);
+    }
+  }
+
   /** An operator waits for a checkpoint that begins after this call. */
   void saveNow() {
     touch();

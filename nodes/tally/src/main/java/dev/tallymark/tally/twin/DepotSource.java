@@ -450,9 +450,17 @@ final class DepotSource implements Inlink.Receiver {
   }
 
   @Override
-  public void expired(List<Long> refused, long keptFrom) {
+  public void expired(List<Long> refused, long keptFrom, byte[] restart) {
     isOpening = false;
     undisturbedUntil = Long.MIN_VALUE;
+    if (restart.length > 0
+        && isOffice()
+        && context.rows.goOnInNewLog(
+            depot, Reach.read(new In(restart)), context.schemas.newest())) {
+      context.receiver.moved(false);
+      reopen();
+      return;
+    }
     List<Long> readers = context.rows.programsRefused(refused, keptFrom);
     if (readers.isEmpty()) {
       context.receiver.moved(false);

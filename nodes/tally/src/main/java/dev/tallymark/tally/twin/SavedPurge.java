@@ -10,6 +10,8 @@ import java.util.function.LongUnaryOperator;
  * something has no ended row of a reference, and each falls at once if the twin gets such a row.
  */
 final class SavedPurge {
+  private static final long HASTE_MILLIS = 5_000;
+
   private final Evaluations evaluations;
   private final LongUnaryOperator progress;
   private long saving = Time.NEVER;
@@ -19,6 +21,8 @@ final class SavedPurge {
   private long stepSaving = Time.NEVER;
 
   private long stepSaved = Time.NEVER;
+  private long step = Time.NEVER;
+  private long stepBegunAt;
 
   /** {@code progress} is that of a program's engines, by its id. */
   SavedPurge(Evaluations evaluations, LongUnaryOperator progress) {
@@ -35,6 +39,15 @@ final class SavedPurge {
   /** Whether a checkpoint that began now would have fewer ended rows than any so far. */
   boolean awaitsACheckpoint() {
     return look() > Math.max(saved, saving);
+  }
+
+  /** In that time the office waits for the twins to save, and then the twins for themselves. */
+  boolean hasJustBegun(long now) {
+    if (evaluations.retention().erasableThrough() > step) {
+      step = evaluations.retention().erasableThrough();
+      stepBegunAt = now;
+    }
+    return step != Time.NEVER && now - stepBegunAt < HASTE_MILLIS;
   }
 
   boolean hasUnsavedStep() {

@@ -208,9 +208,6 @@ public sealed interface Change {
   /** The node's files have no row of a reference that was replaced or deleted by this time. */
   record ReportPurged(String node, long through) implements Change {}
 
-  /** Neither member of the office has its log, or it has served again for a while. */
-  record ReportLostOffice(boolean isLost) implements Change {}
-
   record ReportEndedFacts(String depot, EndedFacts ended) implements Change {}
 
   record ReportDeadlines(String depot, SiteDeadlines deadlines) implements Change {}

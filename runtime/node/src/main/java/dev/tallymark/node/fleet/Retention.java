@@ -20,8 +20,6 @@ import java.util.stream.LongStream;
  *     and for reads as of that time. It is no earlier, and may be later: a purge expires no fact.
  * @param reports how much of that purge is done
  * @param hasEndedRows whether any purge has had a row to take. Until then no file is rewritten.
- * @param isOfficeLost whether the office has found that it has no log. Its readers will be run
- *     again from their progress, so no further fact expires while there are any.
  */
 public record Retention(
     OptionalLong factsMillis,
@@ -29,7 +27,6 @@ public record Retention(
     long expiredThrough,
     long purgedThrough,
     boolean hasEndedRows,
-    boolean isOfficeLost,
     PurgeReports reports) {
   public static final Retention FOR_EVER =
       new Retention(OptionalLong.empty(), OptionalLong.empty(), Time.NEVER);
@@ -42,12 +39,11 @@ public record Retention(
   }
 
   public Retention(OptionalLong factsMillis, OptionalLong answersMillis, long expiredThrough) {
-    this(factsMillis, answersMillis, expiredThrough, Time.NEVER, false, false, PurgeReports.NONE);
+    this(factsMillis, answersMillis, expiredThrough, Time.NEVER, false, PurgeReports.NONE);
   }
 
   Retention expiring(long through) {
-    return new Retention(
-        factsMillis, answersMillis, through, purgedThrough, hasEndedRows, isOfficeLost, reports);
+    return new Retention(factsMillis, answersMillis, through, purgedThrough, hasEndedRows, reports);
   }
 
   Retention purging(long through) {
@@ -57,29 +53,16 @@ public record Retention(
         expiredThrough,
         Math.max(purgedThrough, through),
         hasEndedRows,
-        isOfficeLost,
         reports);
   }
 
   Retention withEndedRows() {
-    return new Retention(
-        factsMillis, answersMillis, expiredThrough, purgedThrough, true, isOfficeLost, reports);
-  }
-
-  Retention withOfficeLost(boolean isLost) {
-    return new Retention(
-        factsMillis, answersMillis, expiredThrough, purgedThrough, hasEndedRows, isLost, reports);
+    return new Retention(factsMillis, answersMillis, expiredThrough, purgedThrough, true, reports);
   }
 
   Retention with(PurgeReports newer) {
     return new Retention(
-        factsMillis,
-        answersMillis,
-        expiredThrough,
-        purgedThrough,
-        hasEndedRows,
-        isOfficeLost,
-        newer);
+        factsMillis, answersMillis, expiredThrough, purgedThrough, hasEndedRows, newer);
   }
 
   /** Each rise of this time has the tally nodes rid their files of what they have deleted. */
@@ -143,8 +126,7 @@ public record Retention(
   }
 
   public Retention keeping(OptionalLong facts, OptionalLong answers) {
-    return new Retention(
-        facts, answers, expiredThrough, purgedThrough, hasEndedRows, isOfficeLost, reports);
+    return new Retention(facts, answers, expiredThrough, purgedThrough, hasEndedRows, reports);
   }
 
   /**
@@ -177,11 +159,9 @@ public record Retention(
 
   public void write(Out out) {
     out.natural(factsMillis.orElse(0)).natural(answersMillis.orElse(0)).signed(expiredThrough);
-    if (purgedThrough > expiredThrough
-        || hasEndedRows
-        || isOfficeLost
-        || !reports.equals(PurgeReports.NONE)) {
-      reports.write(out.signed(purgedThrough).flag(hasEndedRows).flag(isOfficeLost));
+    if (purgedThrough > expiredThrough || hasEndedRows || !reports.equals(PurgeReports.NONE)) {
+
+      reports.write(out.signed(purgedThrough).flag(hasEndedRows));
     }
   }
 
@@ -192,7 +172,6 @@ public record Retention(
         span(in.natural()),
         in.signed(),
         in.hasMore() ? in.signed() : Time.NEVER,
-        in.hasMore() && in.flag(),
         in.hasMore() && in.flag(),
         in.hasMore() ? PurgeReports.read(in) : PurgeReports.NONE);
   }

@@ -129,10 +129,6 @@ public record Transition(Fleet fleet, Outcome outcome) {
               : changed(
                   fleet.with(
                       fleet.version() + 1, fleet.retention().purging(through).withEndedRows()));
-      case Change.ReportLostOffice(boolean isLost) ->
-          fleet.retention().isOfficeLost() == isLost
-              ? unchanged(fleet, true)
-              : changed(fleet.with(fleet.version() + 1, fleet.retention().withOfficeLost(isLost)));
       case Change.ReportEndedRows() ->
           fleet.retention().hasEndedRows()
               ? unchanged(fleet, true)

@@ -34,7 +34,7 @@ public final class Inlink implements Link {
     }
 
     /** The sender no longer has what these readers lack. It is asked again, and says so again. */
-    default void expired(List<Long> readers, long keptFrom) {}
+    default void expired(List<Long> readers, long keptFrom, byte[] restart) {}
   }
 
   /** A sender greets as soon as it can serve, so only a loss waits for this. */
@@ -130,9 +130,9 @@ public final class Inlink implements Link {
       }
       case Forward.Inquiry(long question) ->
           say(from, new Reply.Durable(question, receiver.saved()));
-      case Forward.Expired(long half, List<Long> readers, long keptFrom) -> {
+      case Forward.Expired(long half, List<Long> readers, long keptFrom, byte[] restart) -> {
         if (flow == null && half == opening.receiverHalf()) {
-          receiver.expired(readers, keptFrom);
+          receiver.expired(readers, keptFrom, restart);
         }
       }
       case Forward.InFlow inFlow -> receive(from, inFlow);

@@ -54,6 +54,11 @@ public final class Outlink implements Link {
       return List.of();
     }
 
+    /** Empty, unless its log has taken the place of a lost one. It then says where it begins. */
+    default byte[] restart() {
+      return new byte[0];
+    }
+
     /** It still has every fact with a clock from this time on. */
     default long keptFrom() {
       return Time.NEVER;
@@ -204,7 +209,7 @@ public final class Outlink implements Link {
     }
     List<Long> expired = sender.expired(open.have());
     if (!expired.isEmpty()) {
-      say(new Forward.Expired(open.receiverHalf(), expired, sender.keptFrom()));
+      say(new Forward.Expired(open.receiverHalf(), expired, sender.keptFrom(), sender.restart()));
       return;
     }
     var name = new FlowName(open.receiverHalf(), host.names().getAsLong());

@@ -45,13 +45,18 @@ public sealed interface Forward {
   record Inquiry(long question) implements Forward {}
 
   /** Refuses an opening: "for these readers, what comes after what you have has expired." */
-  record Expired(long receiverHalf, List<Long> readers, long keptFrom) implements Forward {}
+  record Expired(long receiverHalf, List<Long> readers, long keptFrom, byte[] restart)
+      implements Forward {}
 
   default void write(Out out) {
     switch (this) {
       case Inquiry(long question) -> out.octet(5).fixed(question);
-      case Expired(long half, List<Long> readers, long keptFrom) ->
-          out.octet(6).fixed(half).list(readers, (reader, o) -> o.natural(reader)).signed(keptFrom);
+      case Expired(long half, List<Long> readers, long keptFrom, byte[] restart) ->
+          out.octet(6)
+              .fixed(half)
+              .list(readers, (reader, o) -> o.natural(reader))
+              .signed(keptFrom)
+              .bytes(restart);
       case Data(var flow, long number, byte[] body, byte[] logEnd) -> {
         flow.write(out.octet(0));
         out.natural(number).bytes(body);
@@ -84,7 +89,7 @@ public sealed interface Forward {
       case 4 -> new Hello(in.natural());
       case 20 -> new Takeover(in.natural());
       case 5 -> new Inquiry(in.fixed());
-      case 6 -> new Expired(in.fixed(), in.list(In::natural), in.signed());
+      case 6 -> new Expired(in.fixed(), in.list(In::natural), in.signed(), in.bytes());
       default -> throw new In.Malformed("not a sender's message");
     };
   }
