@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both members of the office lose their disks. */
 class LostOfficeTest {
@@ -142,13 +141,36 @@ class LostOfficeTest {
         .containsExactlyInAnyOrder(List.of("p", "gold"), List.of("q", "new"));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aTwinThatHasMissedAChangeDoesNotGoOnWithoutIt(boolean haveAll) {
+  @Test
+  void aTwinThatHasMissedAChangeDoesNotGoOnWithoutIt() {
+    assertThat(rowsAfterPuttingBack("t1")).containsExactly(List.of("p", "later"));
+  }
+
+  @Test
+  void aChangeThatNoTallyNodeHasIsPartOfTheOutage() {
+    assertThat(rowsAfterPuttingBack("t0", "t1", "t2")).containsExactly(List.of("p", "new"));
+  }
+
+  @Test
+  void aKeyThatTheSnapshotLacksIsDeleted() {
+    Deployment tiers = fleet.deploy("tiers", TIERS);
+    fleet.close(10_000, "d000", "d001", OFFICE);
+    rest();
+    lose(null);
+    acceptLoss(List.of("office-a"));
+    new OfficeWriter(fleet).snapshot("after the loss", Map.of("bob", "new"));
+    fleet.send("booked", "p", "d000", 10_002L, "ann");
+    fleet.close(20_000, "d000", "d001", OFFICE);
+    rest();
+
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "unknown"));
+  }
+
+  private List<List<Object>> rowsAfterPuttingBack(String... nodes) {
     Deployment tiers = fleet.deploy("tiers", TIERS);
     fleet.close(5_000, "d000", "d001", OFFICE);
     rest();
-    List<String> behind = haveAll ? List.of("t0", "t1", "t2") : List.of("t1");
+    List<String> behind = List.of(nodes);
     List<FakeDisk.Copy> disks =
         behind.stream().map(it -> fleet.nodes.tally(it).disk().copy()).toList();
     fleet.change("account", false, "ann", 6_000L, "later", 1L);
@@ -166,8 +188,7 @@ class LostOfficeTest {
     fleet.close(20_000, "d000", "d001", OFFICE);
     rest();
 
-    // What no tally node has seen is part of the outage, which the snapshot is to judge.
-    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", haveAll ? "new" : "later"));
+    return fleet.rows(tiers);
   }
 
   @Test

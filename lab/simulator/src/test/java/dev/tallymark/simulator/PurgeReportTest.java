@@ -33,9 +33,17 @@ class PurgeReportTest {
     fleet.change("person", true, "one who leaves", DELETED_AT, "", "");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {SHARED, OWN})
-  void itWaitsForAReaderThatASilentDepotHoldsBack(String rules) {
+  @Test
+  void itWaitsForAReaderThatASilentDepotHoldsBack() {
+    holdBack(SHARED);
+  }
+
+  @Test
+  void alsoIfThatHasRowsOfItsOwn() {
+    holdBack(OWN);
+  }
+
+  private void holdBack(String rules) {
     deploy("names", rules);
     fleet.close(100_000, "d000", "d001", OFFICE);
     watch();

@@ -212,9 +212,13 @@ final class Checkpoints {
     }
   }
 
-  /** The next one begins now if there is anything to save, unless the last was costly. */
-  void skipRestIfCheap() {
-    if (saving == null && unsaved && CHECKPOINT_REST * spentMillis <= RETRY_MILLIS) {
+  /** To be called every second or so. Early in a purge, cheap checkpoints take no rest. */
+  void keepUpWithPurge() {
+    if (purge.awaitsACheckpoint()) {
+      hurry();
+    }
+    boolean isCheap = CHECKPOINT_REST * spentMillis <= RETRY_MILLIS;
+    if (purge.hasJustBegun(now()) && saving == null && unsaved && isCheap) {
       step.within(0);
     }
   }
