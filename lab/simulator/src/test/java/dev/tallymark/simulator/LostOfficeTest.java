@@ -143,7 +143,7 @@ class LostOfficeTest {
 
   @Test
   void aTwinThatHasMissedAChangeDoesNotGoOnWithoutIt() {
-    assertThat(rowsAfterPuttingBack("t1")).containsExactly(List.of("p", "later"));
+    assertThat(rowsAfterPuttingBack("t0")).containsExactly(List.of("p", "later"));
   }
 
   @Test

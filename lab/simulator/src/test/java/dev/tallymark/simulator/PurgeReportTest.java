@@ -21,7 +21,7 @@ class PurgeReportTest {
   private static final String SHARED =
       ".decl o(n: symbol) .output o o(n) :- booked{customer: c, at: t}, person{id: p, name: n} @ t, scan{parcel: p, at: t}.";
   private static final String OWN =
-      ".decl o(n: symbol) .output o o(n) :- booked{at: t}, person{mail: m, name: n} @ t, contains(\"@\", m).";
+      ".decl o(n: symbol) .output o o(n) :- booked{at: t}, person{id: \"one who leaves\", name: n} @ t.";
   private static final String JOIN =
       ".decl o(s: symbol) .output o o(s) :- scan{parcel: p, status: s}, booked{parcel: p}.";
 
