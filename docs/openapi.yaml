@@ -64,6 +64,7 @@ paths:
       summary: 'Add streams, static relations, or columns with defaults'
       description: Takes the admin's token, at a tally node.
       parameters:
+        - {name: handover, in: query, description: 'With `false`, a program that can have no new version goes on, and counts rows once if they differ only in an added column.', schema: {type: boolean}}
         - {$ref: '#/components/parameters/IfMatch'}
       requestBody:
         required: true
@@ -73,7 +74,7 @@ paths:
           description: 'The schema as it now is.'
           headers: {ETag: {$ref: '#/components/headers/ETag'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Schema'}}}
-        '422': {$ref: '#/components/responses/Problem', description: 'It is wrong, or does more than add. Nothing was changed.'}
+        '422': {$ref: '#/components/responses/Problem', description: 'It is wrong, does more than add, or would make the totals of a program short. Nothing was changed.'}
         '412': {$ref: '#/components/responses/Precondition', description: 'The tag is stale.'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/stats:

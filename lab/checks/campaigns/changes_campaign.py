@@ -95,8 +95,20 @@ class Campaign:
         else:
             program = self.dice.choice(self.programs)
             k = self.dice.choice([k for k in program.shape.choices if k != program.changes[-1][1]])
+            if program.shape.is_window and k > program.changes[-1][1] and (at + 1) % k:
+                at = self.last_change = self.start_between_windows(program, k, at)
             if self.put("edits", f"/v1/programs/{program.name}?replace=true&start={at}", program.shape.source(k)):
                 program.changes.append((at, k, self.tables))
+
+    def start_between_windows(self, program: Program, k: int, at: int) -> int:
+        """A longer window must be refused at any other time than the last moment before it begins, and the refusal must name that."""
+        start = (at // k + 1) * k - 1
+        path = f"/v1/programs/{program.name}?replace=true&start={at}"
+        reply = self.fleet.insist(self.fleet.tallies, "PUT", path, program.shape.source(k), token=self.fleet.admin, timeout=30, seconds=PATIENCE_SECONDS)
+        self.count["longer windows"] += 1
+        if reply.status != 422 or f"`start` {start}," not in reply.json["detail"]:
+            self.faults.append(f"a longer window was not put off until {start}: {path}: {reply}")
+        return start
 
     def put(self, kind: str, path: str, body: str) -> bool:
         reply = self.fleet.insist(self.fleet.tallies, "PUT", path, body, token=self.fleet.admin, timeout=30, seconds=PATIENCE_SECONDS)

@@ -57,6 +57,7 @@ class Shape(NamedTuple):
     candidates: Callable[[Facts, Tables, int], Iterator[Candidate]]
     longest_wait: Callable[[Tables, int], int]  # after a candidate's clock, if a wait that is not its own may let it catch up
     key: Callable[[tuple], Hashable] | None = None
+    is_window: bool = False  # whether $K is the length of tumbling windows
 
     def source(self, k: int) -> str:
         return f".decl o({self.columns})\n.output o\n{self.rules.replace('$K', f'{k}ms')}\n"
@@ -127,7 +128,7 @@ SHAPES = {
         ".decl on(parcel: symbol, region: symbol, window: time)\n"
         "on(p, g, w) :- scan{parcel: p, depot: d, at: t}, region(d, g), w = bucket(t, $K).\n"
         "o(g, w, n) :- on(_, g, w), n = count : { on(_, g, w) }.",
-        (3 * HOUR, 6 * HOUR, 12 * HOUR), volume, lambda _, k: k, lambda row: row[:2]),
+        (3 * HOUR, 6 * HOUR, 12 * HOUR), volume, lambda _, k: k, lambda row: row[:2], is_window=True),
 }  # fmt: skip
 
 

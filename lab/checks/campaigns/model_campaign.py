@@ -265,7 +265,7 @@ times = collections.defaultdict(list)
 for k, at in pairs:
     times[k].append(at)
 want = {
-    "count": {x for x in collections.Counter(at // 5000 * 5000 for _, at in pairs).items() if x[0] + 4999 <= t},
+    "count": {x for x in collections.Counter(at // 5000 * 5000 for _, at, _ in held["a"]).items() if x[0] + 4999 <= t},
     "local": {(k, at) for k, at in pairs if at + 9000 <= t and not any(at < u <= at + 9000 for u in times[k])},
 }
 for p in want:

@@ -12,10 +12,12 @@ import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Priority;
+import dev.tallymark.node.fleet.Tenure;
 import dev.tallymark.tally.RestartOutcome;
 import dev.tallymark.tally.RestartRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +94,30 @@ class EarlierFaultsTest {
 
     assertThat(ann.now("p").tenure().version()).isEqualTo(1);
     assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).isEmpty();
+  }
+
+  @Test
+  void aChangeThatAnEarlierBuildHasScheduledIsPlannedAgainOnce() {
+    ann.replace(ann.deploy("p", Reviser.hits("arrive")), Reviser.hits("depart"), 9 * HOUR);
+    Deployment next = ann.now("p");
+    var stored =
+        new CompiledProgram(
+            next.options().lookBack().orElseThrow(),
+            next.outline().orElseThrow(),
+            next.options().plan().orElseThrow());
+    fleet.catalog.apply(
+        new Change.ResumeProgram(
+            next.id(), 1, Optional.of(stored.asOfAnEarlierBuild(fleet.genesis().schema()))));
+    fleet.world.run(120_000);
+    List.of(8 * HOUR, 10 * HOUR)
+        .forEach(
+            at -> List.of("arrive", "depart").forEach(kind -> fleet.scan(kind, "d000", at, kind)));
+    fleet.close(11 * HOUR, "d000", "d001");
+    fleet.world.run(30_000);
+
+    assertThat(ann.now("p").tenure()).isEqualTo(new Tenure(4, 9 * HOUR, Long.MAX_VALUE));
+    assertThat(fleet.answers("t0", next))
+        .containsExactly(List.of("arrive", 8 * HOUR), List.of("depart", 10 * HOUR));
   }
 
   @Test

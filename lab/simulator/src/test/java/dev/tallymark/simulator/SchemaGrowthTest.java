@@ -22,6 +22,7 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -62,6 +63,7 @@ class SchemaGrowthTest {
       """;
 
   private final ScriptedFleet fleet = new ScriptedFleet(2, 2, 2);
+  private final Reviser reviser = new Reviser(fleet, "t0");
   private final KnownSchema known = new KnownSchema(ScriptedFleet.SCHEMA);
 
   @Test
@@ -114,14 +116,73 @@ class SchemaGrowthTest {
   }
 
   @Test
-  void oneThatCannotIsNamed() {
+  void oneThatCannotBarsTheAdditionUntilTheCallerAcceptsThat() {
     deploy("all", COUNTED.replace("h <= u, ", ""));
     fleet.scan("P1", "d000", 5, "arrive");
     fleet.close(9 * HOUR, "d000", "d001");
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
     fleet.catalog.apply(new Change.Expire(8 * HOUR, HOUR));
 
-    assertThat(extend().warnings()).singleElement().asString().contains("`all`", "expired");
+    assertThat(((ReplaceOutcome.CannotStart) tryToExtend()).reasons().get("all"))
+        .contains("expired", "handover=false");
+    assertThat(fleet.catalog.fleet().schema().revision()).isZero();
+
+    var accepted = (ReplaceOutcome.Done) reviser.finish(beginToExtend(false));
+    assertThat(accepted.warnings()).singleElement().asString().contains("`all`", "expired");
+    assertThat(fleet.catalog.fleet().schema().revision()).isOne();
+  }
+
+  @Test
+  void theVersionInForceFollowsItThoughAnotherIsScheduled() {
+    Deployment counted = deploy("counted", COUNTED);
+    String other = COUNTED.replace("scan(_, _, u, _, _, _, _)", "dispatch{at: u}");
+    assertThat(reviser.replace(counted, other, 100 * HOUR)).isInstanceOf(ReplaceOutcome.Done.class);
+    extend();
+
+    assertThat(countOfTwoLanes(counted)).containsExactly(List.of(2L));
+  }
+
+  @Test
+  void soDoesAVersionThatIsRestored() {
+    Deployment counted = deploy("counted", COUNTED.replace("count : {", "sum 7 : {"));
+    extend();
+    assertThat(reviser.replace(reviser.now("counted"), COUNTED))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+
+    assertThat(countOfTwoLanes(counted)).containsExactly(List.of(2L));
+  }
+
+  @Test
+  void andAProgramThatCameWhileTheOthersGotTheirVersions() {
+    deploy("first", COUNTED);
+    List<ReplaceOutcome> replies = beginToExtend(true);
+    fleet.catalog.apply(adding("second", COUNTED, StartPoint.BEGINNING, LocalWork.AT_DEPOTS));
+    assertThat(fleet.catalog.fleet().schema().revision()).isZero();
+    assertThat(reviser.finish(replies)).isInstanceOf(ReplaceOutcome.Done.class);
+
+    assertThat(countOfTwoLanes(reviser.now("second"))).containsExactly(List.of(2L));
+  }
+
+  @Test
+  void aDeployThatTheAdditionHasOvertakenIsRefused() {
+    Change planned = adding("slow", COUNTED, StartPoint.BEGINNING, LocalWork.AT_DEPOTS);
+    extend();
+    var ann = new Change.Caller("ann", false, Optional.empty());
+
+    fleet.catalog.apply(new Change.ByCaller(ann, planned));
+    assertThat(fleet.catalog.fleet().programs()).isEmpty();
+    fleet.catalog.apply(
+        new Change.ByCaller(
+            ann, adding("slow", COUNTED, StartPoint.BEGINNING, LocalWork.AT_DEPOTS)));
+    assertThat(fleet.catalog.fleet().programs()).containsKey("slow");
+  }
+
+  private List<List<Object>> countOfTwoLanes(Deployment program) {
+    append("d000-a", SCAN, scan("P1", "main"));
+    append("d000-a", SCAN, scan("P1", "side"));
+    fleet.close(2 * HOUR, "d000", "d001");
+    fleet.world.run(30_000);
+    return fleet.answers("t0", program);
   }
 
   @Test
@@ -172,13 +233,18 @@ class SchemaGrowthTest {
   }
 
   private ReplaceOutcome tryToExtend() {
+    return reviser.finish(beginToExtend(true));
+  }
+
+  private List<ReplaceOutcome> beginToExtend(boolean handover) {
     var replies = new ArrayList<ReplaceOutcome>();
     fleet
         .tally("t0")
         .call(
             node ->
-                node.replacements().extendSchema(fleet.catalogOf("t0"), next(GROWN), replies::add));
-    return new Reviser(fleet, "t0").finish(replies);
+                node.replacements()
+                    .extendSchema(fleet.catalogOf("t0"), next(GROWN), handover, replies::add));
+    return replies;
   }
 
   @Test
@@ -377,13 +443,17 @@ class SchemaGrowthTest {
   }
 
   private Deployment deploy(String name, String text, StartPoint start, LocalWork where) {
+    fleet.catalog.apply(adding(name, text, start, where));
+    fleet.settle();
+    return requireNonNull(fleet.catalog.fleet().programs().get(name));
+  }
+
+  private Change adding(String name, String text, StartPoint start, LocalWork where) {
     CompiledProgram compiled =
         CompiledProgram.compile(
                 known.newest(), new Layout.Fleet(2, where), new Source(name, text), start)
             .orElseThrow();
-    fleet.catalog.apply(new Change.AddProgram(name, text, 0, true).with(compiled));
-    fleet.settle();
-    return requireNonNull(fleet.catalog.fleet().programs().get(name));
+    return new Change.AddProgram(name, text, 0, true).with(compiled);
   }
 
   private static List<Object> scan(String parcel, String lane) {

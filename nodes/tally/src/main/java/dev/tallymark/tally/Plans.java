@@ -6,6 +6,7 @@ import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.EarlierFaults;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
@@ -104,8 +105,13 @@ final class Plans {
   /** Whether the run, if it has to start again, cannot just get another plan. */
   boolean needsANewVersion(Deployment run) {
     return !run.canBePlannedAgain()
-        || of(run).isDelayedWrongly()
+        || isOutdated(run)
         || of(run).unusable().filter(Planned.Unusable::needsANewVersion).isPresent();
+  }
+
+  /** It may go wrong, but is left to run if it can have no new version. */
+  private boolean isOutdated(Deployment run) {
+    return of(run).isDelayedWrongly() || EarlierFaults.hasAChangeUnderWay(run);
   }
 
   /** A salvaged catalog has only the digest of a catch-up, which its own text does not give. */
@@ -180,12 +186,13 @@ final class Plans {
     unsettled.removeIf(
         name ->
             !(fleet.programs().get(name) instanceof Deployment program)
-                || program
-                    .runs()
-                    .map(this::of)
-                    .filter(run -> run.unusable().isPresent() || run.isDelayedWrongly())
-                    .toList()
-                    .isEmpty());
+                || (program
+                        .runs()
+                        .map(this::of)
+                        .filter(run -> run.unusable().isPresent() || run.isDelayedWrongly())
+                        .toList()
+                        .isEmpty()
+                    && !isOutdated(program)));
     return unsettled.stream().map(name -> requireNonNull(fleet.programs().get(name))).toList();
   }
 
@@ -198,7 +205,7 @@ final class Plans {
     for (Deployment program : troubled.stream().flatMap(Deployment::restartable).toList()) {
       if (program.tenure().until() == Time.FOR_EVER
           && !program.isCatchUp()
-          && of(program).isDelayedWrongly()) {
+          && isOutdated(program)) {
         replacements.put(program.id(), Optional.empty());
       }
       of(program)

@@ -466,6 +466,10 @@ final class ProgramCalls {
               throw Problem.unavailable(
                   "the fleet was resharded while the program was planned. Nothing was changed");
             }
+            if (change.isPlannedBefore(session.ask(it -> it.catalog().current().schema()))) {
+              throw Problem.unavailable(
+                  "the schema grew while the program was planned. Nothing was changed");
+            }
             RetentionCalls.requireFacts(session, change, adviceOnExpiry(change));
             throw new Problem(
                 409,

@@ -138,9 +138,13 @@ record SchemaCalls(Genesis genesis, Supervisor<Tally> supervisor, Bodies bodies)
 
   private void propose(Session<Tally> session, SchemaChanges next, Runnable overtaken) {
     session.exchange().remarks().put("revision", next.revision());
+    // `handover=false` lets a count that can have no new version go on. It is not the default,
+    // because its totals are short once rows differ only in the new column. Use it if none will.
+    // Nothing is gained in speed. See journal/bugs/an-added-column-made-a-running-sum-short.md.
+    boolean handover = VersionCalls.flag(session.exchange(), "handover", true);
     session.<ReplaceOutcome>await(
         (machines, done) ->
-            machines.role().replacements().extendSchema(machines.catalog(), next, done),
+            machines.role().replacements().extendSchema(machines.catalog(), next, handover, done),
         outcome -> {
           if (outcome instanceof ReplaceOutcome.Refused) {
             session.exchange().requireAccess();

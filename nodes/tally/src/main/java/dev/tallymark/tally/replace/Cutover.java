@@ -845,7 +845,7 @@ final class Cutover {
             schedules,
             unaffected,
             true,
-            revision.schema()),
+            revision.schema(fleet)),
         outcome -> {
           if (outcome == Catalog.Outcome.CHANGED) {
             token = OptionalLong.empty();

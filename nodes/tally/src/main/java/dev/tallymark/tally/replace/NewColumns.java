@@ -46,7 +46,11 @@ record NewColumns(SchemaChanges next, List<Long> origins, long madeAt) implement
   @Override
   public List<Deployment> candidates(Fleet fleet) {
     return fleet.programs().values().stream()
-        .filter(one -> one.schemaRevision() < next.revision() && origins.contains(one.origin()))
+        .filter(one -> origins.contains(one.origin()))
+        .filter(
+            one ->
+                one.schemaRevision() < next.revision()
+                    || one.history().getLast().madeAt() != madeAt)
         .toList();
   }
 
@@ -66,7 +70,7 @@ record NewColumns(SchemaChanges next, List<Long> origins, long madeAt) implement
   }
 
   @Override
-  public Optional<SchemaChanges> schema() {
+  public Optional<SchemaChanges> schema(Fleet fleet) {
     return Optional.of(next);
   }
 

@@ -13,6 +13,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Handover;
 import dev.tallymark.node.fleet.ProgramVersion;
+import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.seal.Time;
 import java.util.Collections;
@@ -31,6 +32,7 @@ import java.util.stream.Collectors;
  * A request to replace one program.
  *
  * @param origin of the program, so that a later one of the same name is left alone
+ * @param schemaRevision gives way to the newest, if the text counts rows that have gained a column
  * @param at empty if the fleet is to choose
  * @param handover false if nothing is to catch up
  */
@@ -136,7 +138,12 @@ public record NewSource(
   public RunPlanner.Verdict plan(Subject subject, long time, Fleet fleet, RunPlanner planner) {
     Deployment program = subject.program();
     ProgramVersion next = versionAt(time, program, fleet, planner);
-
+    if (next.schemaRevision() != schemaRevision
+        && objection(planner.outputs(program.history().getLast()), planner.outputs(next))
+                .orElse(null)
+            instanceof String reason) {
+      return new RunPlanner.Failure(reason);
+    }
     if (makesNoVersion(subject, next, fleet, planner)) {
       return withNewText(program, fleet);
     }
@@ -213,7 +220,15 @@ public record NewSource(
   private ProgramVersion versionAt(long time, Deployment program, Fleet fleet, RunPlanner planner) {
     ProgramVersion last = program.history().getLast();
     Set<String> reads = planner.reads(version(last, time, Collections.emptySortedMap()));
-    return version(last, time, fleet.revisions().tablesAfter(time, reads));
+    ProgramVersion asked = version(last, time, fleet.revisions().tablesAfter(time, reads));
+    int newest = fleet.schema().revision();
+    return planner.isOutgrown(asked, newest) ? asked.under(newest) : asked;
+  }
+
+  /** An addition that has overtaken it has not seen its text. */
+  @Override
+  public Optional<SchemaChanges> schema(Fleet fleet) {
+    return Optional.of(fleet.schema());
   }
 
   /** An edit of comments or layout changes no answer. */

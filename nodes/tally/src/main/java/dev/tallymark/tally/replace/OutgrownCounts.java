@@ -7,15 +7,21 @@ import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Genesis;
+import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -27,64 +33,114 @@ import org.jspecify.annotations.Nullable;
  * rows that differ only there for one.
  */
 final class OutgrownCounts {
+  /** {@code versions} are those that have answers left to give. */
+  private record Subject(Deployment program, List<ProgramVersion> versions) {}
+
   private record Outgrown(Deployment program, Optional<String> obstacle) {}
+
+  private static final String REMEDY =
+      ". If no two rows will differ only there, make this call with `handover=false`";
 
   private final Cutover.Context context;
   private final Catalog catalog;
   private final SchemaChanges next;
   private final int revision;
+  private final boolean handover;
   private final Consumer<ReplaceOutcome> done;
+
+  /** The ids of the programs that have been looked at. */
+  private final Set<Long> surveyed = new HashSet<>();
 
   /** By their names, the programs that are to have such a version. */
   private final SortedMap<String, Long> origins = new TreeMap<>();
 
+  private final SortedSet<String> renewed = new TreeSet<>();
+  private final List<String> warnings = new ArrayList<>();
+
   /** By the name of each program that can have none, the reason. */
   private final SortedMap<String, String> behind = new TreeMap<>();
 
-  /** {@code done} is called once. It has a warning for each program that is left as it was. */
+  /**
+   * @param handover false if a program that can have no new version is to go on as it is
+   * @param done is called once. It has a warning for each such program.
+   */
   OutgrownCounts(
-      Cutover.Context context, Catalog catalog, SchemaChanges next, Consumer<ReplaceOutcome> done) {
+      Cutover.Context context,
+      Catalog catalog,
+      SchemaChanges next,
+      boolean handover,
+      Consumer<ReplaceOutcome> done) {
     this.context = context.supposing(next);
     this.catalog = catalog;
     this.next = next;
+    this.handover = handover;
     this.done = done;
     revision = next.revision();
   }
 
+  /** Whether the version tells more rows apart under that revision than under its own. */
+  static boolean isOutgrown(ProgramVersion version, int revision, Genesis genesis) {
+    return version.schemaRevision() < revision
+        && Language.countedColumns(genesis.atRevision(revision).schema(), sourceOf(version))
+            > Language.countedColumns(
+                genesis.atRevision(version.schemaRevision()).schema(), sourceOf(version));
+  }
+
   void start() {
-    List<Deployment> older =
+    survey(this::attempt);
+  }
+
+  private void survey(Runnable then) {
+    List<Subject> subjects =
         catalog.current().programs().values().stream()
-            .filter(one -> one.schemaRevision() < revision && !QuestionName.isQuestion(one.name()))
+            .filter(one -> !QuestionName.isQuestion(one.name()) && !surveyed.contains(one.id()))
+            .filter(one -> !renewed.contains(one.name()))
+            .map(this::subjectOf)
             .toList();
+    subjects.forEach(one -> surveyed.add(one.program.id()));
     context
         .workers()
         .map(
-            older,
-            program ->
-                Optional.of(program)
-                    .filter(this::countsMoreNow)
-                    .map(one -> new Outgrown(one, obstacle(one))),
+            subjects,
+            this::examine,
             found -> {
               found.stream().flatMap(Optional::stream).forEach(this::add);
-              attempt();
+              then.run();
             });
   }
 
-  private boolean countsMoreNow(Deployment program) {
-    return Language.countedColumns(schemaAt(revision), sourceOf(program))
-        > Language.countedColumns(schemaAt(program.schemaRevision()), sourceOf(program));
+  private Subject subjectOf(Deployment program) {
+    long progress = context.answers().progress(program);
+    return new Subject(
+        program,
+        new Timeline(program.history())
+            .periods().stream()
+                .filter(period -> period.tenure().until() > progress)
+                .map(Timeline.Period::version)
+                .toList());
+  }
+
+  private Optional<Outgrown> examine(Subject subject) {
+    if (subject.versions.stream().noneMatch(one -> isOutgrown(one, revision, context.genesis()))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Outgrown(
+            subject.program,
+            subject.versions.stream().map(this::obstacle).flatMap(Optional::stream).findFirst()));
   }
 
   /** What else its own text would change under the new revision. */
-  private Optional<String> obstacle(Deployment program) {
-    Schema before = schemaAt(program.schemaRevision());
+  private Optional<String> obstacle(ProgramVersion version) {
+    Schema before = schemaAt(version.schemaRevision());
     Schema now = schemaAt(revision);
-    if (!latenessOf(program, before).equals(latenessOf(program, now))) {
-      return Optional.of("The schema's lateness has changed too. Replace it to take both");
+    if (!latenessOf(version, before).equals(latenessOf(version, now))) {
+      return Optional.of(
+          "A new version would have another lateness. Make that change first, and replace the program to take it");
     }
-    Source source = sourceOf(program);
+    Source source = sourceOf(version);
     return NewSource.objection(Language.outputs(before, source), Language.outputs(now, source))
-        .map(_ -> "Its outputs would change. Deploy it again under a new name");
+        .map(_ -> "A new version would have other outputs. Deploy it again after the addition");
   }
 
   private void add(Outgrown one) {
@@ -94,18 +150,26 @@ final class OutgrownCounts {
   }
 
   private void attempt() {
-    if (!origins.isEmpty()) {
+    if (handover && !behind.isEmpty() && catalog.current().schema().revision() < revision) {
+      var reasons = new TreeMap<>(behind);
+      reasons.replaceAll(
+          (_, reason) ->
+              "it would count rows once if they differ only in an added column. "
+                  + reason
+                  + REMEDY);
+      done.accept(new ReplaceOutcome.CannotStart(reasons));
+    } else if (!origins.isEmpty()) {
       var change =
           new NewColumns(next, List.copyOf(origins.values()), context.host().clock().wallMillis());
       new Cutover(context, catalog, change, this::goOn).start();
     } else if (catalog.current().schema().equals(next)) {
-      reply(List.of());
+      lookAgain();
     } else {
       catalog.propose(
           new Change.ExtendSchema(next),
           outcome -> {
             switch (outcome) {
-              case CHANGED, ALREADY_SO -> reply(List.of());
+              case CHANGED, ALREADY_SO -> lookAgain();
               case UNKNOWN -> done.accept(new ReplaceOutcome.Unknown());
               case REFUSED -> done.accept(new ReplaceOutcome.Refused());
             }
@@ -113,10 +177,14 @@ final class OutgrownCounts {
     }
   }
 
-  /** No program bars the addition for longer than a node is silent. */
   private void goOn(ReplaceOutcome outcome) {
     switch (outcome) {
-      case ReplaceOutcome.Done made -> reply(made.warnings());
+      case ReplaceOutcome.Done made -> {
+        warnings.addAll(made.warnings());
+        renewed.addAll(origins.keySet());
+        origins.clear();
+        lookAgain();
+      }
       case ReplaceOutcome.CannotStart(var reasons) -> without(reasons.keySet(), reasons::get);
       case ReplaceOutcome.FarAhead(var reached) ->
           without(reached.keySet(), name -> "it has had an answer at " + reached.get(name));
@@ -138,7 +206,19 @@ final class OutgrownCounts {
     attempt();
   }
 
-  private void reply(List<String> ofThePlans) {
+  /** At the programs that came meanwhile. From now on none can come under an older revision. */
+  private void lookAgain() {
+    survey(
+        () -> {
+          if (origins.isEmpty()) {
+            reply();
+          } else {
+            attempt();
+          }
+        });
+  }
+
+  private void reply() {
     Stream<String> own =
         behind.entrySet().stream()
             .map(
@@ -147,15 +227,13 @@ final class OutgrownCounts {
                         .formatted(one.getKey(), one.getValue()));
     done.accept(
         new ReplaceOutcome.Done(
-            Time.NEVER,
-            List.copyOf(origins.keySet()),
-            Stream.concat(own, ofThePlans.stream()).toList()));
+            Time.NEVER, List.copyOf(renewed), Stream.concat(own, warnings.stream()).toList()));
   }
 
   /** Of the streams whose late facts it counts. */
-  private static Map<String, Long> latenessOf(Deployment program, Schema schema) {
+  private static Map<String, Long> latenessOf(ProgramVersion version, Schema schema) {
     var lateness = new TreeMap<String, Long>();
-    Language.check(schema, sourceOf(program))
+    Language.check(schema, sourceOf(version))
         .value()
         .map(LateUnions::latenessIn)
         .ifPresent(lateness::putAll);
@@ -167,7 +245,7 @@ final class OutgrownCounts {
     return context.genesis().atRevision(number).schema();
   }
 
-  private static Source sourceOf(Deployment program) {
-    return new Source(program.name(), program.source());
+  private static Source sourceOf(ProgramVersion version) {
+    return new Source("program", version.source());
   }
 }

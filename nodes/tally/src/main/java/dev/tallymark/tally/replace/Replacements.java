@@ -309,8 +309,9 @@ public final class Replacements {
   }
 
   /** See {@link OutgrownCounts}. The revision may be the one in force. Calls back once. */
-  public void extendSchema(Catalog asCaller, SchemaChanges next, Consumer<ReplaceOutcome> done) {
-    new OutgrownCounts(context, asCaller, next, done).start();
+  public void extendSchema(
+      Catalog asCaller, SchemaChanges next, boolean handover, Consumer<ReplaceOutcome> done) {
+    new OutgrownCounts(context, asCaller, next, handover, done).start();
   }
 
   /**

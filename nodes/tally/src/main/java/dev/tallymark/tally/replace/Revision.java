@@ -62,8 +62,8 @@ interface Revision {
 
   Optional<StaticTable> table(long at, Fleet fleet);
 
-  /** The revision of the schema that comes with it. */
-  default Optional<SchemaChanges> schema() {
+  /** The revision of the schema that comes with it, or that must still be the newest. */
+  default Optional<SchemaChanges> schema(Fleet fleet) {
     return Optional.empty();
   }
 

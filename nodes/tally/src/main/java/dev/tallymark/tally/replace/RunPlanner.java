@@ -627,6 +627,10 @@ final class RunPlanner {
                     !(wait instanceof Wait.Close close) || close.owners() instanceof Wait.Every));
   }
 
+  boolean isOutgrown(ProgramVersion version, int revision) {
+    return OutgrownCounts.isOutgrown(version, revision, genesis);
+  }
+
   private Schema schemaOf(ProgramVersion version) {
     return genesis.atRevision(version.schemaRevision()).schema();
   }

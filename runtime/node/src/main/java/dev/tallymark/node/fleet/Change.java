@@ -53,6 +53,10 @@ public sealed interface Change {
           name, source, earliest, exactSince, author, options.withCompiled(compiled), readers);
     }
 
+    public boolean isPlannedBefore(SchemaChanges schema) {
+      return options.plan().filter(plan -> plan.schemaRevision() < schema.revision()).isPresent();
+    }
+
     public StartPoint startPoint() {
       return options.requested().orElseGet(() -> options.startPoint(since));
     }

@@ -43,6 +43,11 @@ public final class EarlierFaults {
     };
   }
 
+  /** Whether an earlier build has planned a change that is not over, and so its catch-up. */
+  public static boolean hasAChangeUnderWay(Deployment program) {
+    return isOfAnEarlierBuild(program) && !program.earlierRuns().isEmpty();
+  }
+
   /** Whether it may be the run with which a state of an earlier build began at a start. */
   public static boolean listsItsTuplesLate(Deployment run) {
     long start = run.requestedStart().start();

@@ -107,6 +107,11 @@ public record ProgramVersion(
         number, from, cause, text, schemaRevision, localWork, tables, author, madeAt, handover);
   }
 
+  public ProgramVersion under(int revision) {
+    return new ProgramVersion(
+        number, from, cause, source, revision, localWork, tables, author, madeAt, handover);
+  }
+
   void write(Out out) {
     out.natural(number).signed(from).octet(HAS_TAGGED_FIELDS + cause.ordinal()).text(source);
     out.natural(schemaRevision).octet(localWork.ordinal());

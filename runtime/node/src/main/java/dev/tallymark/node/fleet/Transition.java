@@ -36,7 +36,16 @@ public record Transition(Fleet fleet, Outcome outcome) {
   /** A program that gets an id is marked with the {@linkplain Deployment#reign reign}. */
   public static Transition of(Fleet fleet, Change change, long reign) {
     Transition next = ImportRules.enforce(fleet, change, withoutStamps(fleet, change, reign));
-    return stamped(fleet, change, next, reign);
+    return next.outcome == Outcome.CHANGED && isOvertakenByAnAddition(fleet, change)
+        ? unchanged(fleet, false)
+        : stamped(fleet, change, next, reign);
+  }
+
+  /** That addition has not seen the program, which may count rows that have gained a column. */
+  private static boolean isOvertakenByAnAddition(Fleet fleet, Change change) {
+    return change instanceof Change.ByCaller(_, _, Change.AddProgram add)
+        && !QuestionName.isQuestion(add.name())
+        && add.isPlannedBefore(fleet.schema());
   }
 
   /** For a log of formats 4 to 10, whose changes knew no {@link ImportRules}. */

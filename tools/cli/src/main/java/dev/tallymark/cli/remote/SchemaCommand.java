@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
@@ -25,12 +26,22 @@ public final class SchemaCommand extends RemoteCommand {
       description = "The new schema. It takes the admin's token.")
   private @Nullable Path file;
 
+  // The server's `SchemaCalls` says why it is off.
+  @Option(
+      names = "--no-handover",
+      description =
+          "A program that can have no new version goes on, and counts rows once if they differ"
+              + " only in an added column.")
+  private boolean noHandover;
+
   @Override
   Exit run(Fleet fleet) throws IOException, InterruptedException {
     JsonNode schema =
         file == null
             ? fleet.asAnalyst().get("/v1/schema")
-            : fleet.asAdmin().call("PUT", "/v1/schema", read(file));
+            : fleet
+                .asAdmin()
+                .call("PUT", "/v1/schema" + (noHandover ? "?handover=false" : ""), read(file));
     schema.path("warnings").forEach(warning -> note("warning: " + warning.asString()));
     return show(
         schema,

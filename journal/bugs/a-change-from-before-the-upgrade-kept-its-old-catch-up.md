@@ -1,0 +1,18 @@
+# A change from before the upgrade kept its old catch-up
+
+**Found by** an independent, model-written test of the operator's tools.
+
+**How it showed.** Under 9e5374a43, a table and two edits were scheduled for the next night. The fleet was upgraded at noon. In the night one report lost the day's total, another gave it two, and a state lost a case: W58 and W59, on the build that had fixed them.
+
+**Cause.** A change is planned when it is asked for, with its catch-up, and the catalog keeps those plans. The upgrade looked only for short sums and for waits with no value.
+
+**Fix.** A program whose newest run is of an earlier build, and that has another run, begins again as a new version. That makes its scheduled versions again too, for the same times. It goes the way of a wait with no value: the old runs go on until then, and also if no new version can be had.
+To plan only the catch-up again would not do, since the guard against a second total is in the version's own run. To stop the old runs at once would suspend right alerts whose facts have expired.
+
+**Test.** `EarlierFaultsTest.aChangeThatAnEarlierBuildHasScheduledIsPlannedAgainOnce`, with a mutant. The finder's script holds on a fleet of 9e5374a43.
+
+**Cost.** Such a program gets two more versions, and works through its look-back once.
+
+**What is left.** If the change's time passed while the fleet was down, its old catch-up can run before the new versions are made.
+
+The same test found that W60 comes back for answers which 9e5374a43 had erased, within one look-back of the upgrade. **That is open, and no fix was built.** Those rows are gone, so the only cure is to refuse such a change. That needs each log to store how far an earlier build had erased, and to pass that on with its copies.
