@@ -22,19 +22,22 @@ That was not enough: the old version went on up to the change, and a depot that 
 
 **Cost.** An addition that such a program needs gets 503 while a tally node is silent. The totals between that program's progress and the change are marked `catch_up`.
 
-## It came back in four forms
+## It came back in five forms
 
-Two independent, model-written tests, of the clients and of the operator's tools, found the first three. The survey had looked once, and only at each program's newest text.
+Two independent, model-written tests, of the clients and of the operator's tools, found the first four. The survey had looked once, and only at each program's newest text.
 
 | form | fix |
 | --- | --- |
 | `restore` brought back a version with its old revision | Any replacement takes the newest revision if its text counts more under it |
 | A replacement was scheduled, and only the version in force counted the stream | The survey looks at every version that has answers left to give |
 | A sum was deployed while the addition was under way | The catalog refuses a deploy or a replacement that an addition has overtaken, and the call tries again. The addition looks again at those that came before it |
+| A question was waiting for its end | It fails, as for a new table, and says to ask again |
 | A program could have no new version, and the reply only warned | The addition gets 422, unless the caller gives `handover=false` |
 
 We weighed refusing the addition whenever a program has come since the survey, as a table is. With ten deploys a minute and a thousand programs to plan, it would seldom pass.
 
-**Tests.** Five cases in `SchemaGrowthTest`, each with a mutant. The long check `depot-model` had failed since the first fix, because its model still counted such facts once. It now counts every fact.
+The clients also gave the call only the 10 s of an ordinary one, although it now plans programs, so with some dozens of sums on busy cores it never passed.
+
+**Tests.** Five cases in `SchemaGrowthTest` and one in `QuestionsOfAddedStreamsTest`, each with a mutant. The long check `depot-model` had failed since the first fix, because its model still counted such facts once. It now counts every fact.
 
 **What is left.** A program that came just before the addition has its new version a moment after it, and before the reply. A total that becomes final in between can be short. No test shows it.

@@ -1,6 +1,7 @@
 package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,15 +30,7 @@ class QuestionsOfAddedStreamsTest {
   @ValueSource(longs = {50, Time.FOR_EVER})
   void aQuestionGoesAsFarAsThatDepotHasClosedTheOthers(long lastClose) {
     fleet.closeAll(lastClose, "d002");
-    SchemaChanges grown =
-        fleet
-            .genesis
-            .schemas()
-            .changes()
-            .followedBy(new Source("schema.dl", GROWN), fleet.genesis.schema())
-            .orElseThrow();
-    fleet.catalog.apply(new Change.ExtendSchema(grown));
-    fleet.world.run(5_000);
+    grow(GROWN);
     fleet.play(new Fact("damage", "d000", 5, List.of("P", "d000", 5L)));
     fleet.closeAll(100, "d000", "d001");
 
@@ -48,5 +42,31 @@ class QuestionsOfAddedStreamsTest {
 
     assertThat(ask.through()).isEqualTo(Math.min(100, lastClose));
     assertThat(fleet.finish(ask)).containsExactly(List.of("o", "P"));
+  }
+
+  @Test
+  void aWaitingCountEndsWhenItsStreamGainsAColumn() {
+    String total =
+        ".decl o(n: number) .output o o(n) :- n = %s : { scan{parcel: p, at: t}, t < 9 }.";
+    Ask facts = fleet.start(total.formatted("count"), Optional.empty(), OptionalLong.of(100));
+    Ask parcels =
+        fleet.start(total.formatted("count distinct p"), Optional.empty(), OptionalLong.of(100));
+    grow(FOUNDING.replace("clock", "clock, belt: number = 0"));
+    fleet.closeAll(100, "d000", "d001", "d002");
+
+    assertThat(fleet.finish(parcels)).containsExactly(List.of("o", 0L));
+    assertThatThrownBy(() -> fleet.finish(facts)).hasMessageContaining("gained a column");
+  }
+
+  private void grow(String schema) {
+    SchemaChanges grown =
+        fleet
+            .genesis
+            .schemas()
+            .changes()
+            .followedBy(new Source("schema.dl", schema), fleet.genesis.schema())
+            .orElseThrow();
+    fleet.catalog.apply(new Change.ExtendSchema(grown));
+    fleet.world.run(5_000);
   }
 }

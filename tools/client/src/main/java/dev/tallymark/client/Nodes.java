@@ -35,7 +35,7 @@ final class Nodes {
   /** The calls that have a node plan programs, which can take longer than any other reply. */
   private static final Pattern PLANNED =
       Pattern.compile(
-          "(PUT /v1/(programs|statics)/[^/?]+|POST /v1/(programs/.+/restore|drafts/programs/.+))(\\?.*)?");
+          "(PUT /v1/(schema|(programs|statics)/[^/?]+)|POST /v1/(programs/.+/restore|drafts/programs/.+))(\\?.*)?");
 
   /**
    * One try at one node. Any {@code IOException} but {@link Refused} leaves the outcome unknown.

@@ -48,6 +48,7 @@ class ClientFaultsTest {
         new Patience(Duration.ofMillis(500), Duration.ofSeconds(15), Duration.ofSeconds(15));
     var tally = new TallyClient(List.of(node), "t", patience);
     assertThat(tally.add("p", "rules").path("name").asString()).isEqualTo("p");
+    assertThat(tally.extendSchema("streams").path("name").asString()).isEqualTo("p");
   }
 
   @Test

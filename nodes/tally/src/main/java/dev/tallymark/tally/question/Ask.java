@@ -29,6 +29,7 @@ import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
 import dev.tallymark.node.fleet.Fleet;
+import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Revisions;
@@ -131,6 +132,9 @@ public final class Ask {
 
   private final SortedSet<String> unreached = new TreeSet<>();
 
+  /** The newest revision of the schema that is known to leave its totals whole. */
+  private int judgedRevision;
+
   private long rememberedBytes;
   private OptionalLong undefinedResults = OptionalLong.of(0);
   private Timeline.Period version;
@@ -168,6 +172,7 @@ public final class Ask {
             .filter(
                 name -> caller.fleet().blinding().cap(DisclosureCap.ofProgram(name)).isPresent())
             .orElse(QuestionName.ASK);
+    judgedRevision = caller.genesis().schema().revision();
     Schema schema =
         schemaOf
             .map(program -> caller.genesis().atRevision(program.schemaRevision()))
@@ -436,6 +441,7 @@ public final class Ask {
       if (!answers.isEmpty()) {
         awaitFences();
       }
+      requireSameColumns();
       requireSameTables();
       long next = isCatchingUp ? version.tenure().from() : version.replacedAt();
       return new Question.Batch(answers, new Question.Running(Math.min(reached, next)));
@@ -446,6 +452,7 @@ public final class Ask {
       runs.keepTablesUpTo(through, statics, streamsOf(analysis));
     }
     awaitComingTables();
+    requireSameColumns();
     requireSameTables();
     if (later.isEmpty() && !isCatchingUp) {
       return new Question.Batch(answers, batch.state());
@@ -513,6 +520,20 @@ public final class Ask {
           QuestionFailed.Kind.UNAVAILABLE,
           "A static relation that the question reads is getting a new table. Ask again.");
     }
+  }
+
+  /** It would take rows that differ only in a later column for one. */
+  private void requireSameColumns() {
+    Genesis genesis = caller.genesis();
+    int newest = genesis.schema().revision();
+    ProgramVersion text = version.version();
+    if (newest > judgedRevision
+        && caller.compute(source, () -> Result.of(text.isOutgrownBy(newest, genesis), List.of()))) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.UNAVAILABLE,
+          "The rows that it counts gained a column while the question was waiting. Ask again.");
+    }
+    judgedRevision = newest;
   }
 
   /** A question that waits for closes can be overtaken by a table that begins before them. */

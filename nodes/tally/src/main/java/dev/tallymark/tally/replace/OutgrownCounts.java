@@ -7,7 +7,6 @@ import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
-import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.SchemaChanges;
@@ -78,14 +77,6 @@ final class OutgrownCounts {
     revision = next.revision();
   }
 
-  /** Whether the version tells more rows apart under that revision than under its own. */
-  static boolean isOutgrown(ProgramVersion version, int revision, Genesis genesis) {
-    return version.schemaRevision() < revision
-        && Language.countedColumns(genesis.atRevision(revision).schema(), sourceOf(version))
-            > Language.countedColumns(
-                genesis.atRevision(version.schemaRevision()).schema(), sourceOf(version));
-  }
-
   void start() {
     survey(this::attempt);
   }
@@ -121,7 +112,7 @@ final class OutgrownCounts {
   }
 
   private Optional<Outgrown> examine(Subject subject) {
-    if (subject.versions.stream().noneMatch(one -> isOutgrown(one, revision, context.genesis()))) {
+    if (subject.versions.stream().noneMatch(one -> one.isOutgrownBy(revision, context.genesis()))) {
       return Optional.empty();
     }
     return Optional.of(

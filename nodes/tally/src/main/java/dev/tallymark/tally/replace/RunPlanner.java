@@ -628,7 +628,7 @@ final class RunPlanner {
   }
 
   boolean isOutgrown(ProgramVersion version, int revision) {
-    return OutgrownCounts.isOutgrown(version, revision, genesis);
+    return version.isOutgrownBy(revision, genesis);
   }
 
   private Schema schemaOf(ProgramVersion version) {

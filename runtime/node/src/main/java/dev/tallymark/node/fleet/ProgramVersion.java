@@ -2,6 +2,8 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
@@ -105,6 +107,14 @@ public record ProgramVersion(
   public ProgramVersion withSource(String text) {
     return new ProgramVersion(
         number, from, cause, text, schemaRevision, localWork, tables, author, madeAt, handover);
+  }
+
+  /** Whether its totals tell more rows apart under that revision of the schema. It compiles. */
+  public boolean isOutgrownBy(int revision, Genesis genesis) {
+    var text = new Source("program", source);
+    return schemaRevision < revision
+        && Language.countedColumns(genesis.atRevision(revision).schema(), text)
+            > Language.countedColumns(genesis.atRevision(schemaRevision).schema(), text);
   }
 
   public ProgramVersion under(int revision) {
