@@ -34,6 +34,8 @@ Two independent, model-written tests, of the clients and of the operator's tools
 | A question was waiting for its end | It fails, as for a new table, and says to ask again |
 | A program could have no new version, and the reply only warned | The addition gets 422, unless the caller gives `handover=false` |
 
+That second look at first failed on real processes alone: it went on with the caller's `If-Match`, which the addition itself had made stale.
+
 We weighed refusing the addition whenever a program has come since the survey, as a table is. With ten deploys a minute and a thousand programs to plan, it would seldom pass.
 
 The clients also gave the call only the 10 s of an ordinary one, although it now plans programs, so with some dozens of sums on busy cores it never passed.

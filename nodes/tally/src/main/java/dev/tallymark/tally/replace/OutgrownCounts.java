@@ -42,6 +42,7 @@ final class OutgrownCounts {
 
   private final Cutover.Context context;
   private final Catalog catalog;
+  private final Catalog asCaller;
   private final SchemaChanges next;
   private final int revision;
   private final boolean handover;
@@ -66,11 +67,13 @@ final class OutgrownCounts {
   OutgrownCounts(
       Cutover.Context context,
       Catalog catalog,
+      Catalog asCaller,
       SchemaChanges next,
       boolean handover,
       Consumer<ReplaceOutcome> done) {
     this.context = context.supposing(next);
     this.catalog = catalog;
+    this.asCaller = asCaller;
     this.next = next;
     this.handover = handover;
     this.done = done;
@@ -141,7 +144,8 @@ final class OutgrownCounts {
   }
 
   private void attempt() {
-    if (handover && !behind.isEmpty() && catalog.current().schema().revision() < revision) {
+    boolean isMade = catalog.current().schema().equals(next);
+    if (handover && !behind.isEmpty() && !isMade) {
       var reasons = new TreeMap<>(behind);
       reasons.replaceAll(
           (_, reason) ->
@@ -152,11 +156,12 @@ final class OutgrownCounts {
     } else if (!origins.isEmpty()) {
       var change =
           new NewColumns(next, List.copyOf(origins.values()), context.host().clock().wallMillis());
-      new Cutover(context, catalog, change, this::goOn).start();
-    } else if (catalog.current().schema().equals(next)) {
+      // Once the addition is made, the caller's tag of the schema is stale.
+      new Cutover(context, isMade ? catalog : asCaller, change, this::goOn).start();
+    } else if (isMade) {
       lookAgain();
     } else {
-      catalog.propose(
+      asCaller.propose(
           new Change.ExtendSchema(next),
           outcome -> {
             switch (outcome) {

@@ -311,7 +311,7 @@ public final class Replacements {
   /** See {@link OutgrownCounts}. The revision may be the one in force. Calls back once. */
   public void extendSchema(
       Catalog asCaller, SchemaChanges next, boolean handover, Consumer<ReplaceOutcome> done) {
-    new OutgrownCounts(context, asCaller, next, handover, done).start();
+    new OutgrownCounts(context, catalog, asCaller, next, handover, done).start();
   }
 
   /**
