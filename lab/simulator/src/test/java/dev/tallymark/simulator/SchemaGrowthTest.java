@@ -123,8 +123,10 @@ class SchemaGrowthTest {
     fleet.catalog.apply(new Change.Retain(OptionalLong.of(HOUR), OptionalLong.empty()));
     fleet.catalog.apply(new Change.Expire(8 * HOUR, HOUR));
 
-    assertThat(((ReplaceOutcome.CannotStart) tryToExtend()).reasons().get("all"))
-        .contains("expired", "handover=false");
+    assertThat(tryToExtend())
+        .isInstanceOfSatisfying(
+            ReplaceOutcome.CannotStart.class,
+            no -> assertThat(no.reasons().get("all")).contains("expired", "handover=false"));
     assertThat(fleet.catalog.fleet().schema().revision()).isZero();
 
     var accepted = (ReplaceOutcome.Done) reviser.finish(beginToExtend(false));
