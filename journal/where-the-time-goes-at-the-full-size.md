@@ -246,16 +246,49 @@ The alert was catching up throughout. While it was calm, the tally nodes used 16
 Three cures came after the fifth run: for a slow twin's cuts, for the window of a node that stalls, and for unsynced bytes. A quarter of the fleet had shown neither the alert's stall nor the lag at the peak, so it cannot show that they are gone.
 **Does the complete alert become live now, and does the normal lane keep up at five times the rate while one tally node is killed and another emptied?** The fleet is the fifth run's.
 
+## The sixth run, at 1ba85ae45
+
+It had the fifth run's command, with `--seed 6404 --seconds 420`, and 2.22 billion facts. It ran once, for 204 core-hours, and we did not intervene. The hosts took 3% of the tally nodes' time in the backfill, and up to 28% from one at the peak.
+**The complete alert was live, for the first time at this size, after 683 s. None of 69,781 sampled answers was wrong or missing, 62 of them the alert's.** The benchmark still called the run incomplete, since one of the last programs to be deployed had not caught up. Every target was missed.
+
+| phase | took | limit | half, 90% and all had finished | computing, in the kernel, stolen, on disk, idle: % of all cores | why the last were last |
+| --- | ---: | ---: | --- | --- | --- |
+| loading the history | 274 s | not counted | 132, 161, 274 s | | the hub |
+| deploying | 31 s | 1 s | | depots 60, 13, 7, 0.5, 20; tally nodes 42, 21, 8, 0.3, 29 | 50 nodes share each depot machine |
+| `missing` is live, from its deploy | 141 s | 10 s | | | it waits for the depots |
+| **all but the complete alert are live** | **510 s** | **68 s** | 325, 341, 510 s | up to the 90%: tally nodes 49, 20, 3, 0.7, 27; depots 28, 9, 4, 0.4, 58. In the tail: tally nodes 52, 10, 1, 0.8, 36 | more work: `skipped_step`, `losses_by_period` and `late_by_region`, each with one stage on one core |
+| **the complete alert** | **683 s** | 68 s | | alone, from 510 s: tally nodes 28, 10, 3, 0.6, 58 | it worked for 30 to 55% of the time, and waited for its twin's thread for most of the rest |
+
+| a close, ms after it was due | limit | half, 90% and all of the nodes, at the median close | all, at p99 |
+| --- | ---: | --- | ---: |
+| calm: the owner begins it | 0 | 2, 6, 7 | 47 |
+| calm: it is committed and sealed | 4 | 14, 33, 41 | 141 |
+| **calm: the subscriber of `missing` has it** | **48** | **89** | **183** |
+| calm: the analysts' subscribers have it | 48 | 199 | 307 |
+| at the peak: it is committed and sealed | 4 | 12, 25, 39 | 655 |
+| **at the peak: the subscriber of `missing` has it** | **48** | **101** | **630** |
+| at the peak: the narrow analysts' subscribers have it | 48 | 350 | 41,255 |
+
+While it was calm, the tally nodes used 10 cores, and the depots 21. No punctual scan of 34 million was refused. The hosts were far quieter than in the fifth run, so **the better figures are not shown to be the product's.**
+
+- **The alert no longer stalls on a slow twin.** At its slowest it gained under an hour in a minute, which is not traced.
+- **The peak alone is carried.** For its first minute the analysts' p99 was 0.3 to 0.7 s in each 15 s. Then one tally node was killed, another emptied, and the hub's first member killed. For 45 s about 30 programs were late, `reached` by up to 45 s, although each shard had a healthy twin.
+- **The returning nodes stalled the healthy ones.** When both had their state back, they derived the answers of their absence again, and sent them to all. For 105 s the event loops of all eight nodes were full, at 1.1 to 1.3 cores where the peak alone took 0.6 to 0.8, and every subscriber of the normal lane fell up to 66 s behind. The healthy twins themselves had one program behind.
+  In the fifth run we had blamed the starved twins for the same picture. That the repeats filled the loops is an inference: our profiles ended 15 s too early.
+- **`whole` came too soon.** The killed node served 19 s after its start, was a full copy after 36, and said `whole` after 129, while its log had over 200 programs behind. It had 17 behind after 300 s.
+  The emptied one was a full copy after 131 s, served after 163, and said `whole` after 165, with 298 behind.
+- Memory peaked at 84%.
+
 ## What stands in the way
 
 | target | obstacle | the measurement |
 | --- | --- | --- |
-| all live in 300 s | A twin appends on one thread, in short parallel phases, and with 600 depots that thread also has their messages. [Larger batches gained nothing](larger-batches-of-keys-gain-nothing-in-a-fleet.md) | rows come at 47 MB/s with a fifth of the cores idle, and nine in ten are live after 435 s |
-| a tail of 30 s | [A stage has one core](the-stages-of-a-program-run-at-once.md), and stops whenever the twin's thread does other work than appending | 201 s. The last programs work for a tenth to a half of the time |
-| the complete alert is live in 300 s | It can only follow the rows, and then has the same tail. Its stall on a slow twin is mended, but unproved at this size | at its best it gained 2.5 hours a minute, and it had 21 to go when the rows were in |
-| a p99 of 100 ms | Stalls of the hosts, at the sites, the centre and the client. [A close without the owner](alternatives/a-close-without-the-owner.md) would weaken a promise, and not reach it | the slowest of 600 sites has sealed after 341 ms at p99 |
-| a killed node is whole in 45 s | Starting from its checkpoint, and then the work since | 43 s passed before its normal lane had started |
-| an emptied node is whole in 120 s | 21 GB come from one partner, which also carries the shard alone | 164 s and 509 s for 18 GB |
+| all live in 300 s | A twin appends on one thread, in short parallel phases, and with 600 depots that thread also has their messages. [Larger batches gained nothing](larger-batches-of-keys-gain-nothing-in-a-fleet.md) | rows come at 57 MB/s with a quarter of the cores idle, and nine in ten are live after 341 s |
+| a tail of 30 s | [A stage has one core](the-stages-of-a-program-run-at-once.md), and stops whenever the twin's thread does other work than appending | 169 s. The last programs work for a tenth to a half of the time |
+| the complete alert is live in 300 s | It can only follow the rows, and then has the same tail | it gained 4 hours a minute, and it had 22 to go when the rows were in |
+| a p99 of 100 ms | Stalls of the hosts, at the sites, the centre and the client. [A close without the owner](alternatives/a-close-without-the-owner.md) would weaken a promise, and not reach it | the slowest of 600 sites has sealed after 141 ms at p99 on quiet hosts, and 341 on busy ones |
+| a killed node is whole in 45 s | Starting from its checkpoint, and then the work since | 28 s passed before its normal lane had started, and at the peak its programs needed over 200 s more |
+| an emptied node is whole in 120 s | 21 GB come from one partner, which also carries the shard alone | 131 s, and 509 s from a starved partner |
 | half of the calm cores | The depots are most of them, and [their profile is flat](a-calm-sites-cost-is-cold-code.md) | 30 ms a second for a site, against a floor of 3.5 |
 
 Three cures for the wait were weighed against these figures, and none was built.
