@@ -3,6 +3,9 @@ package dev.tallymark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import dev.tallymark.node.Batch;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.depot.Depot;
@@ -164,6 +167,70 @@ class StateOutputTest {
   }
 
   @Test
+  void norDoesAReaderWhoBeginsAgainThereDuringTheCopy() {
+    scan("goes", 1_000, "arrive");
+    close(1_500);
+    FakeDisk.Copy old = fleet.nodes.tally("t1").disk().durableCopy();
+    scan("goes", 2_000, "delivered");
+    flap("other", 15_000, 85_000);
+    flap("another", 15_000, 85_000);
+    expireAnswers();
+    fleet.nodes.tally("t1").restore(old);
+    fleet.nodes.tally("t1").start();
+
+    var holding = new HashSet<Object>();
+    Tally.Subscription reader = subscribeAt("t1");
+    for (int look = 0; look < 20_000; look++) {
+      fleet.nodes.world.run(1);
+      for (Tally.Event event : reader.poll(100)) {
+        if (event instanceof Tally.Expired && !holding.isEmpty()) {
+          holding.clear();
+          reader = subscribeAt("t1");
+          break;
+        } else if (event instanceof Tally.Answer answer) {
+          List<Object> row = Values.decode(answer.values());
+          var _ = row.contains("insert") ? holding.add(row.getFirst()) : holding.remove(row.getFirst());
+        }
+      }
+    }
+    assertThat(fleet.nodes.progressOf("t1", open)).isEqualTo(100_000);
+    assertThat(holding).doesNotContain("goes");
+  }
+
+  @Test
+  void aBusyTupleExpiresAFewChangesAtATimeAndNeverSeemsToHold() {
+    flap("ended", 10_000, 1_000);
+    flap("held", 5_001, 1_000);
+    flap("goes on", 6_000, 80_000);
+    close(12_000);
+    assertThat(fleet.holding("t0", open)).containsExactly(List.of("held"));
+    int[] mostEdits = {0};
+    fleet.nodes.tally("t0").disk().observe(
+        batch -> {
+          long deletions = batch.edits().stream().filter(edit -> edit instanceof Batch.Delete(byte[] key) && Space.ANSWERS.has(key)).count();
+          mostEdits[0] = Math.max(mostEdits[0], (int) deletions);
+        });
+    FakeDisk.Copy old = fleet.nodes.tally("t1").disk().durableCopy();
+    expireAnswers();
+    fleet.nodes.tally("t1").restore(old);
+    fleet.nodes.tally("t1").start();
+    fleet.nodes.world.run(90_000);
+
+    assertThat(mostEdits[0]).as("the most keys that one step deleted").isBetween(1, 3_000);
+    assertThat(answerLogOf("t0")).doesNotContain("ended");
+    for (String node : List.of("t0", "t1")) {
+      assertThat(fleet.holding(node, open)).containsExactly(List.of("held"));
+      var rows = new ArrayList<List<Object>>();
+      for (Tally.Subscription reader = subscribeAt(node); reader.unread() > 0; ) {
+        rows.addAll(ScriptedFleet.rowsOf(reader.poll(100)));
+      }
+      assertThat(rows.stream().filter(row -> (Long) row.get(1) <= 84_000))
+          .containsExactly(List.of("held", 6_000L, "insert"));
+      assertThat(rows.size()).isEqualTo(1 + 1_999);
+    }
+  }
+
+  @Test
   void nothingIsLeftOfATupleWhoseDeletionHasExpired() {
     scan("stays", 1_000, "arrive");
     scan("stays", 1_000, "gold");
@@ -224,6 +291,19 @@ class StateOutputTest {
 
     assertThatThrownBy(() -> fleet.current("t0", open, Optional.of(first.next()), 9))
         .hasMessageContaining("expired");
+  }
+
+  private Tally.Subscription subscribeAt(String node) {
+    return fleet.nodes.tally(node).node().subscribe(open, Optional.empty(), () -> {});
+  }
+
+  /** It arrives and is delivered in turn, once a millisecond. */
+  private void flap(String parcel, int changes, long from) {
+    List<byte[]> scans =
+        IntStream.range(0, changes)
+            .mapToObj(i -> Values.encode(List.of(parcel, "d000", from + i, i % 2 == 0 ? "arrive" : "delivered")))
+            .toList();
+    assertThat(fleet.append("d000", "scan", scans)).isInstanceOf(Depot.Acked.class);
   }
 
   private String answerLogOf(String node) {

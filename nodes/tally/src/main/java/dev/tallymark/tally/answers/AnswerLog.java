@@ -565,7 +565,7 @@ final class AnswerLog {
   }
 
   /** The tuples of a state are read from the identities, so those cannot wait. */
-  private boolean hasState() {
+  boolean hasState() {
     return outputs().stream().anyMatch(StateOutput::is);
   }
 
@@ -743,20 +743,11 @@ final class AnswerLog {
     tail.index();
     var batch = new Batch();
     var erased = new TreeMap<Long, Entry>();
-    var ended = new HashSet<List<Object>>(); // A tuple's changes are read once, however many.
+    var ofStates = new TreeMap<Integer, List<Entry>>();
     for (Entry entry : expired) {
       long last = lastChanceOf(entry.output, entry.tuple.values());
-      if (last != Time.FOR_EVER
-          && changesOf(entry.output).orElse(null) instanceof StateChanges changes) {
-        Change change = changes.of(entry.tuple.values());
-        if (!change.inserts()
-            && ended.add(List.of(entry.output, ByteBuffer.wrap(change.tuple())))) {
-          forget(
-              entry.output,
-              stateExpiry.forgettable(entry.output, changes.ofTuple(change.tuple())),
-              erased,
-              batch);
-        }
+      if (last != Time.FOR_EVER && changesOf(entry.output).isPresent()) {
+        ofStates.computeIfAbsent(entry.output, _ -> new ArrayList<>()).add(entry);
       } else if (last == Time.FOR_EVER || last < entry.tuple.stamp()) {
         if (!stillHolds(entry.output, entry.tuple)) {
           Out tombstone = keyOf(TOMBSTONES).natural(entry.output).raw(entry.tuple.values());
@@ -769,6 +760,13 @@ final class AnswerLog {
         gate.totals().forget(entry, batch);
       }
     }
+    ofStates.forEach(
+        (output, entries) ->
+            forget(
+                output,
+                stateExpiry.forgettable(output, changesOf(output).orElseThrow(), entries),
+                erased,
+                batch));
     tail.stored().erase(List.copyOf(erased.values()), batch);
     disk.write(batch);
   }
@@ -788,7 +786,7 @@ final class AnswerLog {
       batch.delete(keyOf(TOMBSTONES).natural(output).raw(change.row()).toBytes());
       change
           .position()
-          .ifPresent(at -> tail.stored().at(at).ifPresent(entry -> erased.put(at, entry)));
+          .ifPresent(at -> erased.computeIfAbsent(at, _ -> tail.stored().at(at).orElse(null)));
     }
   }
 

@@ -50,16 +50,15 @@ final class CurrentTuples {
     log.save();
     int output = log.outputs().stream().map(Relation::name).toList().indexOf(query.relation());
     Relation shown = StateOutput.tuplesOf(log.outputs().get(output));
+    StateChanges changes = log.changesOf(output).orElseThrow();
     List<List<Change>> tuples =
-        log.changesOf(output)
-            .orElseThrow()
-            .tuplesAfter(place.lastTuple, Values.encode(query.firstValues()));
+        changes.tuplesAfter(place.lastTuple, Values.encode(query.firstValues()), place.through);
     var holding = new ArrayList<Tally.Answer>();
     Optional<byte[]> last = place.lastTuple;
     for (int i = 0; i < tuples.size() && holding.size() < query.most(); i++) {
       byte[] tuple = tuples.get(i).getFirst().tuple();
       last = Optional.of(tuple);
-      if (insertionAt(place.through, tuples.get(i), log).orElse(null)
+      if (insertionAt(place.through, tuples.get(i), changes, log).orElse(null)
           instanceof AnswerLog.Stored row) {
         holding.add(
             new Tally.Answer(
@@ -95,15 +94,23 @@ final class CurrentTuples {
 
   /** Empty unless the last change that was final by then is an insertion. */
   private static Optional<AnswerLog.Stored> insertionAt(
-      long through, List<Change> latestFirst, AnswerLog log) {
-    for (Change change : latestFirst) {
-      Optional<AnswerLog.Stored> row =
-          change.position().isEmpty() ? Optional.empty() : log.at(change.position().getAsLong());
-      if (change.at() <= through
-          && (row.isEmpty() ? !change.inserts() : row.get().tuple().stamp() <= through)) {
-        return row.filter(_ -> change.inserts());
+      long through, List<Change> latest, StateChanges changes, AnswerLog log) {
+    List<Change> some = latest;
+    for (long date = through; ; some = changes.ofTuple(some.getFirst().tuple(), date)) {
+      for (Change change : some) {
+        if (change.at() > date) {
+          continue;
+        }
+        Optional<AnswerLog.Stored> row =
+            change.position().isEmpty() ? Optional.empty() : log.at(change.position().getAsLong());
+        if (row.isEmpty() ? !change.inserts() : row.get().tuple().stamp() <= through) {
+          return row.filter(_ -> change.inserts());
+        }
       }
+      if (!StateChanges.mayLackEarlier(some, date)) {
+        return Optional.empty();
+      }
+      date = some.getLast().at() - 1;
     }
-    return Optional.empty();
   }
 }

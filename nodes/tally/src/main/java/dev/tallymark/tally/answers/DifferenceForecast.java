@@ -158,7 +158,7 @@ public final class DifferenceForecast {
     var step = new DifferenceStep(log, period);
     for (Entry entry : entries) {
       Change change = changeOf(entry);
-      List<Change> stored = log.changesOf(entry.output()).orElseThrow().ofTuple(change.tuple());
+      List<Change> stored = log.changesOf(entry.output()).orElseThrow().ofTuple(change.tuple(), step.lastDate());
       step.admit(entry, change, historyOf(step, entry.output(), change.tuple(), stored));
       take(step);
     }
@@ -170,7 +170,7 @@ public final class DifferenceForecast {
     tasks.add(
         () -> {
           var step = new DifferenceStep(log, period);
-          List<List<Change>> tuples = changes.tuplesAfter(last.getFirst(), new byte[0]);
+          List<List<Change>> tuples = changes.tuplesAfter(last.getFirst(), new byte[0], step.lastDate());
           for (List<Change> stored : tuples) {
             byte[] tuple = stored.getFirst().tuple();
             step.deleteIfDue(output, historyOf(step, output, tuple, stored), until);
@@ -179,7 +179,7 @@ public final class DifferenceForecast {
           if (tuples.isEmpty()) {
             // An earlier version may have yet to insert the tuple for the first time.
             for (TupleId id : gained.keySet()) {
-              if (id.output == output && changes.ofTuple(id.values.array()).isEmpty()) {
+              if (id.output == output && changes.each(id.values.array()).findAny().isEmpty()) {
                 step.deleteIfDue(
                     output, historyOf(step, output, id.values.array(), List.of()), until);
               }

@@ -41,8 +41,13 @@ final class DifferenceStep {
             .differencesAfter(period.tenure().from());
   }
 
+  /** No later change of a tuple matters to it. */
+  long lastDate() {
+    return dates.getLast();
+  }
+
   TupleHistory historyOf(byte[] tuple, List<Change> changes) {
-    return new TupleHistory(tuple, changes, dates.getLast());
+    return new TupleHistory(tuple, changes, lastDate());
   }
 
   /** A tuple's changes must come in order of date. */

@@ -1,5 +1,7 @@
 package dev.tallymark.tally.answers;
 
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.StateOutput;
@@ -16,7 +18,8 @@ import java.util.OptionalLong;
 
 /**
  * The changes of one state's tuples in an answer log. The log's identities are the index: each is a
- * key with the whole row, so a tuple's changes lie together. All of the log must be written.
+ * key with the whole row, so a tuple's changes lie together. They are in no order of date, and one
+ * tuple may have millions, so nothing here holds them all. All of the log must be written.
  */
 final class StateChanges {
   /**
@@ -30,9 +33,13 @@ final class StateChanges {
     }
   }
 
+  /** Of one tuple in a list. */
+  private static final int MOST = 1_024;
+
   private static final byte[] INSERT = Values.encode(List.of(StateOutput.INSERT));
   private static final int IDENTITIES_A_READ = 1_024;
   private static final int BYTES_A_READ = 256 << 10;
+  private static final int FIRST_READ = 16;
 
   private final Disk disk;
   private final byte[] prefix;
@@ -49,24 +56,60 @@ final class StateChanges {
     return of(row, OptionalLong.empty());
   }
 
-  /** A tuple's changes, the latest first. */
-  List<Change> ofTuple(byte[] tuple) {
-    byte[] from = new Out().raw(prefix).raw(tuple).toBytes();
-    byte[] end = Space.after(from);
-    var changes = new ArrayList<Change>();
-    for (List<Disk.Item> items;
-        !(items = disk.scan(from, end, IDENTITIES_A_READ, BYTES_A_READ)).isEmpty(); ) {
-      items.forEach(item -> changes.add(of(item)));
-      from = new Out().raw(items.getLast().key()).octet(0).toBytes();
-    }
-    return latestFirst(changes);
+  Change of(AnswerLog.Entry entry) {
+    return of(entry.tuple().values(), OptionalLong.of(entry.position()));
+  }
+
+  /**
+   * A tuple's changes, the latest first. If it has very many, only the latest of those up to the
+   * date are sure to be there, and the list {@linkplain #mayLackEarlier says} if it is cut short.
+   */
+  List<Change> ofTuple(byte[] tuple, long date) {
+    var upToDate = new PriorityQueue<>(Comparator.comparingLong(Change::at));
+    var later = new ArrayList<Change>();
+    each(tuple)
+        .forEach(
+            change -> {
+              if (change.at <= date) {
+                upToDate.add(change);
+              } else if (later.size() < MOST) {
+                later.add(change);
+              }
+              if (upToDate.size() > MOST) {
+                upToDate.remove();
+              }
+            });
+    later.addAll(upToDate);
+    return latestFirst(later);
+  }
+
+  /** For a list that was asked for with this date. */
+  static boolean mayLackEarlier(List<Change> changes, long date) {
+    return changes.stream().filter(change -> change.at <= date).count() >= MOST;
+  }
+
+  /** A tuple's changes in no order. They are read as they are asked for. */
+  Stream<Change> each(byte[] tuple) {
+    byte[] first = new Out().raw(prefix).raw(tuple).toBytes();
+    byte[] end = Space.after(first);
+    return Stream.iterate(
+            disk.scan(first, end, FIRST_READ, BYTES_A_READ),
+            items -> !items.isEmpty(),
+            items ->
+                disk.scan(
+                    new Out().raw(items.getLast().key()).octet(0).toBytes(),
+                    end,
+                    Math.min(2 * items.size(), IDENTITIES_A_READ),
+                    BYTES_A_READ))
+        .flatMap(List::stream)
+        .map(this::of);
   }
 
   /**
    * The changes of some tuples that begin with these values, in the order of their bytes. Empty if
-   * there are no more.
+   * there are no more. See {@link #ofTuple} for the date.
    */
-  List<List<Change>> tuplesAfter(Optional<byte[]> last, byte[] beginning) {
+  List<List<Change>> tuplesAfter(Optional<byte[]> last, byte[] beginning, long date) {
     byte[] first = new Out().raw(prefix).raw(beginning).toBytes();
     byte[] from =
         last.map(it -> Space.after(new Out().raw(prefix).raw(it).toBytes())).orElse(first);
@@ -84,7 +127,7 @@ final class StateChanges {
     }
     if (!tuples.isEmpty()) {
       // The read may have ended among its changes.
-      tuples.add(ofTuple(tuples.removeLast().getFirst().tuple));
+      tuples.add(ofTuple(tuples.removeLast().getFirst().tuple, date));
     }
     return tuples.stream().map(StateChanges::latestFirst).toList();
   }
@@ -92,9 +135,8 @@ final class StateChanges {
   /** Whether it is an insertion that the log still has, and that no deletion has followed. */
   boolean stillHolds(Change change) {
     return change.inserts
-        && ofTuple(change.tuple).stream()
-            .takeWhile(Change::inserts)
-            .anyMatch(other -> other.at == change.at);
+        && disk.get(new Out().raw(prefix).raw(change.row()).toBytes()) != null
+        && each(change.tuple).noneMatch(other -> !other.inserts && other.at > change.at);
   }
 
   static boolean holdsBefore(long time, List<Change> latestFirst) {

@@ -192,7 +192,7 @@ final class StateDifferences {
           change,
           histories.computeIfAbsent(
               new TupleId(entry.output(), ByteBuffer.wrap(change.tuple())),
-              _ -> step.historyOf(change.tuple(), changes.ofTuple(change.tuple()))));
+              _ -> step.historyOf(change.tuple(), changes.ofTuple(change.tuple(), step.lastDate()))));
     }
     write(step);
   }
@@ -206,13 +206,13 @@ final class StateDifferences {
       nextDue = Time.FOR_EVER;
       mayOweMore = false;
     }
+    var step = new DifferenceStep(log, period);
     List<List<Change>> tuples =
         continued(period, output)
-            .map(it -> it.tuplesAfter(lastTuple, new byte[0]))
+            .map(it -> it.tuplesAfter(lastTuple, new byte[0], step.lastDate()))
             .orElse(List.of());
     if (!tuples.isEmpty()) {
       lastTuple = Optional.of(tuples.getLast().getFirst().tuple());
-      var step = new DifferenceStep(log, period);
       for (List<Change> changes : tuples) {
         step.deleteIfDue(output, step.historyOf(changes.getFirst().tuple(), changes), passThrough);
       }

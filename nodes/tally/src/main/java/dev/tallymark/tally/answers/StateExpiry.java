@@ -1,5 +1,6 @@
 package dev.tallymark.tally.answers;
 
+import java.util.HashMap;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -20,7 +21,8 @@ import java.util.stream.Collectors;
  */
 final class StateExpiry {
   /**
-   * The insertions that a log has, of the tuples after one and up to another.
+   * The insertions that a log has, of the tuples after one and up to another, so far as they are
+   * dated up to {@code settled}.
    *
    * @param last empty if there are no more
    * @param settled that log has had all that are stamped up to this time
@@ -62,12 +64,51 @@ final class StateExpiry {
     return Math.min(log.expiredThrough(), log.progress());
   }
 
-  /** A tuple's changes up to its last deletion, so far as none of them can come again. */
-  List<Change> forgettable(int output, List<Change> latestFirst) {
+  /**
+   * What may go of the tuples of some expired changes, which are in the log's order. A change goes
+   * by itself if a settled deletion follows it. The last such deletion takes all that is left before
+   * it along, so the tuple never seems to hold again.
+   */
+  List<Change> forgettable(int output, StateChanges changes, List<Entry> expired) {
+    var gone = new ArrayList<Change>();
+    var deletedAt = new HashMap<ByteBuffer, Long>();
+    for (Entry entry : expired.reversed()) {
+      Change change = changes.of(entry);
+      if (Math.max(entry.tuple().stamp(), log.lastChanceOf(output, change.row())) > settled()) {
+        continue;
+      }
+      ByteBuffer tuple = ByteBuffer.wrap(change.tuple());
+      if (deletedAt.getOrDefault(tuple, Time.NEVER) <= change.at()) {
+        changes
+            .each(change.tuple())
+            .filter(one -> !one.inserts() && one.at() > change.at() && one.at() <= settled())
+            .filter(one -> isSettled(output, one))
+            .findAny()
+            .ifPresent(deletion -> deletedAt.put(tuple, deletion.at()));
+      }
+      if (deletedAt.getOrDefault(tuple, Time.NEVER) > change.at()) {
+        gone.add(change);
+      } else if (!change.inserts()) {
+        deletedAt.put(tuple, change.at());
+        List<Change> left = changes.ofTuple(change.tuple(), change.at());
+        if (!StateChanges.mayLackEarlier(left, change.at())) {
+          gone.addAll(upToTheLastDeletion(output, left.stream().filter(one -> one.at() <= change.at()).toList()));
+        }
+      }
+    }
+    return gone;
+  }
+
+  private boolean isSettled(int output, Change change) {
+    return log.lastChanceOf(output, change.row()) <= settled() && stampOf(change) <= settled();
+  }
+
+  /** So far as none of them can come again. */
+  private List<Change> upToTheLastDeletion(int output, List<Change> latestFirst) {
     var past = new ArrayList<Change>();
     int count = 0;
     for (Change change : latestFirst.reversed()) {
-      if (Math.max(stampOf(change), log.lastChanceOf(output, change.row())) > settled()) {
+      if (!isSettled(output, change)) {
         break;
       }
       past.add(change);
@@ -87,26 +128,34 @@ final class StateExpiry {
     return log.changesOf(output).orElse(null) instanceof StateChanges changes
         && log.lastChanceOf(output, row) <= log.expiredThrough()
         && changes.of(row) instanceof Change change
-        && !StateChanges.holdsBefore(change.at(), changes.ofTuple(change.tuple()));
+        && !StateChanges.holdsBefore(change.at(), changes.ofTuple(change.tuple(), change.at()));
   }
 
   /** For a copy of this log. */
   Census census(int output, Optional<byte[]> after) {
     log.save();
-    List<List<Change>> tuples = tuplesAfter(output, after);
+    List<List<Change>> tuples = tuplesAfter(output, after, settled());
     return new Census(
         output,
         after,
         tuples.isEmpty() ? Optional.empty() : Optional.of(tuples.getLast().getFirst().tuple()),
         settled(),
-        tuples.stream().flatMap(List::stream).filter(Change::inserts).map(Change::row).toList());
+        tuples.stream()
+            .flatMap(
+                some ->
+                    StateChanges.mayLackEarlier(some, settled())
+                        ? log.changesOf(output).orElseThrow().each(some.getFirst().tuple())
+                        : some.stream())
+            .filter(change -> change.inserts() && change.at() <= settled())
+            .map(Change::row)
+            .toList());
   }
 
   /** Forgets the insertions that the other log has forgotten, and all that came before them. */
   void follow(Census other) {
     log.save();
     Set<ByteBuffer> kept = other.rows.stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
-    List<List<Change>> tuples = tuplesAfter(other.output, other.after);
+    List<List<Change>> tuples = tuplesAfter(other.output, other.after, other.settled);
     while (!tuples.isEmpty() && other.covers(tuples.getFirst().getFirst().tuple())) {
       var gone = new ArrayList<Change>();
       for (List<Change> changes : tuples) {
@@ -115,16 +164,19 @@ final class StateExpiry {
         }
       }
       log.forget(other.output, gone);
-      tuples = tuplesAfter(other.output, Optional.of(tuples.getLast().getFirst().tuple()));
+      tuples = tuplesAfter(other.output, Optional.of(tuples.getLast().getFirst().tuple()), other.settled);
     }
   }
 
+  /** If the list is cut short, its first deletion stays to end the rest, until a sweep takes them. */
   private List<Change> deleted(List<Change> latestFirst, Set<ByteBuffer> kept, long settled) {
     var gone = new ArrayList<Change>();
     boolean isGone = false;
+    boolean isAfterADeletion = !StateChanges.mayLackEarlier(latestFirst, settled);
     for (Change change : latestFirst.reversed()) {
-      if (change.inserts() && change.position().isPresent()) {
-        isGone = stampOf(change) <= settled && !kept.contains(ByteBuffer.wrap(change.row()));
+      isAfterADeletion |= !change.inserts();
+      if (isAfterADeletion && change.inserts() && change.position().isPresent()) {
+        isGone = Math.max(change.at(), stampOf(change)) <= settled && !kept.contains(ByteBuffer.wrap(change.row()));
       }
       if (isGone) {
         gone.add(change);
@@ -133,8 +185,8 @@ final class StateExpiry {
     return gone;
   }
 
-  private List<List<Change>> tuplesAfter(int output, Optional<byte[]> after) {
-    return log.changesOf(output).map(it -> it.tuplesAfter(after, ALL)).orElse(List.of());
+  private List<List<Change>> tuplesAfter(int output, Optional<byte[]> after, long date) {
+    return log.changesOf(output).map(it -> it.tuplesAfter(after, ALL, date)).orElse(List.of());
   }
 
   private long stampOf(Change change) {

@@ -75,6 +75,13 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   private long through;
   private long told = Time.NEVER;
   private long toldExpired = Time.NEVER;
+
+  /**
+   * A copy tells a log of an expiry first, and last which tuples have ended meanwhile. A reader of
+   * a state who has begun again in between must do so once more.
+   */
+  private boolean wasToldDuringACopy;
+
   private @Nullable Goal goal;
 
   /** It takes the place of the log up to the goal. */
@@ -131,8 +138,11 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
     }
     var events = new ArrayList<Tally.Event>();
     // It has not had everything up to that time, and now it never will.
-    if (log.expiredThrough() > Math.max(through, toldExpired)) {
+    boolean isCopying = log.progress() < log.expiredThrough();
+    if (log.expiredThrough() > through
+        && (log.expiredThrough() > toldExpired || (wasToldDuringACopy && !isCopying))) {
       toldExpired = log.expiredThrough();
+      wasToldDuringACopy = isCopying && log.hasState();
       events.add(new Tally.Expired(toldExpired, cursor()));
     }
     if (!hasSearched() || (goal == null && !skipWhatItHad())) {
