@@ -169,12 +169,19 @@ final class Judge {
     expiries++;
   }
 
-  /** Whether it lost its answers after a write-off, and some run has gone on from just then. */
+  /**
+   * Whether it lost its answers after a write-off, and some run has gone on from just then. The rows
+   * that an earlier version gave beyond its stop count as the next one's first.
+   */
   boolean wasRebuiltAfter(long through) {
     return mayHaveLostAnswers()
         && cluster.fleets().values().stream()
             .flatMap(Fleet::restartable)
-            .anyMatch(run -> run.origin() == program.origin() && run.resumedFrom() == through);
+            .filter(run -> run.origin() == program.origin())
+            .anyMatch(
+                run ->
+                    run.resumedFrom() == through
+                        || (run.tenure().version() > 1 && run.tenure().from() + 1 == through));
   }
 
   /** Its runs that have lost their state or their answers, and whose facts are written off. */

@@ -129,8 +129,16 @@ final class Losses {
     return fleet.version() / Catalogs.VERSION_LEAP;
   }
 
+  /** A voter whose old disk had that very version goes on from it with no leap. */
   private boolean isSalvaging() {
-    return salvaging.isPresent() && cluster.newestFleet().version() == salvaging.getAsLong();
+    return salvaging.isPresent()
+        && cluster.newestFleet().version() == salvaging.getAsLong()
+        && !cluster.tallies().stream()
+            .allMatch(
+                machine ->
+                    machine.isUp()
+                        && Catalogs.savedOn(machine.disk().durableView(), cluster.genesis()).version() == salvaging.getAsLong()
+                        && machine.node().tally().isWhole());
   }
 
   private void awaitMending(DepotRecord depot, Machine<? extends Node> machine) {
