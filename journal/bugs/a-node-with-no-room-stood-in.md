@@ -11,7 +11,7 @@
 
 | the twin | gives way, after the same 20 s or more, to a node |
 | --- | --- |
-| is silent | on whose disk the shard fits, beside the copies that it has yet to make. One with twice that room comes 5 s sooner |
+| is silent | on whose disk the shard fits, beside the copies that it has yet to make, and leaves as much again free, from 64 to 512 MiB. One with twice that room comes 5 s sooner |
 | has no room for its copy or its rows | that also has a sixteenth more room |
 | has suspended a program alone | that has more heap for each twin, or more room if the disk is short |
 | has begun three lives in a row without being good | on which it fits |
@@ -26,6 +26,6 @@ A twin that runs hands over as in a move, since it may be a copy of the critical
 
 **A wrong guess.** The first version took a shard's size from each twin's last word. A node with a full disk starts again and again, and its first word says 0 bytes, so a node with 64 KiB stood in. Only a good twin's word now lowers the size.
 
-**Tests.** `UnfitTwinTest` has nine cases, and three mutants. Four older tests of a twin that is short of room or memory now make the free node as short, since it would take the twin.
+**Tests.** `UnfitTwinTest` has ten cases, and three mutants. Four older tests of a twin that is short of room or memory now make the free node as short, since it would take the twin.
 
 **Cost.** About 40 bytes for each twin to each tally node every 2 s. A wrong guess costs one copy of the shard.

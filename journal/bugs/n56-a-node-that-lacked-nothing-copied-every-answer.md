@@ -35,7 +35,8 @@ In another run a node with 1,050,000 answers was killed under load, and missed 7
 **What is still copied twice.**
 
 - The rows beyond a log's progress, unless its sum matches. With several shards that needs the node to have stopped between bursts. It matters only while a depot is silent.
-- All evidence, if a program that has answers was deployed meanwhile.
 - After a write-off, each log whose rows differ in their set, from its start.
+
+Both are known issues, with tests in `MissedAnswersTest`. A third case is mended: a program that was deployed meanwhile made the node copy all evidence. Its log now goes by the progress of the older ones, since any later close covers a need.
 
 **Not built.** Hashes of the borrower's last rows would find the common prefix despite another order, at 8 bytes a row for an unknown number of rows.

@@ -170,8 +170,8 @@ final class Judge {
   }
 
   /**
-   * Whether it lost its answers after a write-off, and some run has gone on from just then. The rows
-   * that an earlier version gave beyond its stop count as the next one's first.
+   * Whether it lost its answers after a write-off, and some run has gone on from just then. The
+   * rows that an earlier version gave beyond its stop count as the next one's first.
    */
   boolean wasRebuiltAfter(long through) {
     return mayHaveLostAnswers()

@@ -137,7 +137,9 @@ final class Losses {
             .allMatch(
                 machine ->
                     machine.isUp()
-                        && Catalogs.savedOn(machine.disk().durableView(), cluster.genesis()).version() == salvaging.getAsLong()
+                        && Catalogs.savedOn(machine.disk().durableView(), cluster.genesis())
+                                .version()
+                            == salvaging.getAsLong()
                         && machine.node().tally().isWhole());
   }
 

@@ -41,7 +41,7 @@ class MissedAnswersTest {
 
   @Test
   void afterItsProgramHasChangedItsPriority() {
-    leaveAndMissSome(true);
+    leaveAndMissSome(true, true);
     Deployment program = ann.now("seen");
     var plan = CompiledProgram.compile(program, fleet.genesis(), program.startAfter(5 * HOUR));
     assertThat(fleet.catalog.apply(new Change.SetPriority(program.id(), Priority.BACKGROUND, plan)))
@@ -54,7 +54,7 @@ class MissedAnswersTest {
 
   @Test
   void afterAResharding() {
-    leaveAndMissSome(true);
+    leaveAndMissSome(true, true);
     fleet.catalog.apply(
         new Change.Reshard(List.of(List.of("t0", "t1"), List.of("t1", "t2"), List.of("t2", "t3"))));
     fleet.world.run(60_000);
@@ -65,7 +65,7 @@ class MissedAnswersTest {
 
   @Test
   void afterTheTwinsHaveGivenItUp() {
-    leaveAndMissSome(true);
+    leaveAndMissSome(true, true);
     fleet.world.run(GIVEN_UP);
 
     returnsWithWhatItMissed();
@@ -73,10 +73,60 @@ class MissedAnswersTest {
 
   @Test
   void andAlsoIfASilentDepotHoldsAllProgressBack() {
-    leaveAndMissSome(false);
+    leaveAndMissSome(false, false);
     fleet.world.run(GIVEN_UP);
 
     returnsWithWhatItMissed();
+  }
+
+  @Test
+  @KnownBug("the bytes that it copied")
+  void evenIfItsLogIsNotTheStartOfAnyOtherThen() {
+    leaveAndMissSome(false, true);
+    fleet.world.run(GIVEN_UP);
+
+    returnsWithWhatItMissed();
+  }
+
+  @Test
+  @KnownBug("the bytes that it copied")
+  void andAfterAWriteOff() {
+    leaveAndMissSome(true, true);
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    fleet.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    fleet.world.run(GIVEN_UP);
+
+    returnsWithWhatItMissed();
+  }
+
+  @Test
+  void aProgramThatCameMeanwhileDoesNotBringAllEvidenceAgain() {
+    fleet.deploy("missing", ScriptedFleet.example("missing"));
+    for (int day = 0; day < 100; day++) {
+      fleet.scan("P" + day, "d000", day * 30 * HOUR + 1, day == 7 ? "odd" : "arrive");
+      fleet.close((day + 1) * 30 * HOUR, "d000", "d001");
+      fleet.world.run(1_500);
+    }
+    fleet.settle();
+    fleet.tally(AWAY).crash();
+    Deployment later =
+        fleet.deploy(
+            "later",
+            ScriptedFleet.example("missing").replace("status: s}", "status: s}, s = \"odd\""));
+    fleet.world.run(GIVEN_UP);
+
+    countCopiedBytes();
+    fleet.tally(AWAY).start();
+    fleet.world.run(30_000);
+
+    assertThat(fleet.events(AWAY, later, Optional.empty()))
+        .filteredOn(Tally.Answer.class::isInstance)
+        .map(
+            answer ->
+                fleet.tally(AWAY).node().evidence(((Tally.Answer) answer).seal().orElseThrow()))
+        .singleElement()
+        .isInstanceOf(Tally.Marks.class);
+    assertThat(copiedBytes).as("the bytes that it copied").isBetween(1L, 1_000L);
   }
 
   /** A pull speaks of 64 logs, and the lender may be told of some in the next. */
@@ -132,7 +182,7 @@ class MissedAnswersTest {
     fleet.world.run(30_000);
   }
 
-  private void leaveAndMissSome(boolean doAllClose) {
+  private void leaveAndMissSome(boolean doAllClose, boolean hearsOneShardLonger) {
     String[] closing = doAllClose ? new String[] {"d000", "d001"} : new String[] {"d000"};
     Deployment program = fleet.deploy("seen", Reviser.hits("arrive"));
     for (int hour = 1; hour <= 3; hour++) {
@@ -144,8 +194,8 @@ class MissedAnswersTest {
     assertThat(rowsOf(events)).hasSize(HAD);
     cursor = events.getLast().cursor();
 
-    if (doAllClose) {
-      // It hears one shard for longer, so its log is not the start of any other.
+    if (hearsOneShardLonger) {
+      // So its log is not the start of any other.
       Runnable mend =
           fleet.world.network().lose(one -> one.to().equals(AWAY) && one.from().matches("t[01]"));
       scanMissed("R", 10);
@@ -165,7 +215,7 @@ class MissedAnswersTest {
     fleet.world.run(2_000);
   }
 
-  private void returnsWithWhatItMissed() {
+  private void countCopiedBytes() {
     fleet
         .world
         .network()
@@ -178,6 +228,10 @@ class MissedAnswersTest {
                 copiedBytes += piece.body().length;
               }
             });
+  }
+
+  private void returnsWithWhatItMissed() {
+    countCopiedBytes();
     fleet.tally(AWAY).start();
     fleet.world.run(30_000);
 

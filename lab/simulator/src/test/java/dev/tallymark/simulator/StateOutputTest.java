@@ -3,20 +3,20 @@ package dev.tallymark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
-import java.util.HashSet;
-import dev.tallymark.node.Batch;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
+import dev.tallymark.node.Batch;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -189,7 +189,8 @@ class StateOutputTest {
           break;
         } else if (event instanceof Tally.Answer answer) {
           List<Object> row = Values.decode(answer.values());
-          var _ = row.contains("insert") ? holding.add(row.getFirst()) : holding.remove(row.getFirst());
+          var _ =
+              row.contains("insert") ? holding.add(row.getFirst()) : holding.remove(row.getFirst());
         }
       }
     }
@@ -205,11 +206,20 @@ class StateOutputTest {
     close(12_000);
     assertThat(fleet.holding("t0", open)).containsExactly(List.of("held"));
     int[] mostEdits = {0};
-    fleet.nodes.tally("t0").disk().observe(
-        batch -> {
-          long deletions = batch.edits().stream().filter(edit -> edit instanceof Batch.Delete(byte[] key) && Space.ANSWERS.has(key)).count();
-          mostEdits[0] = Math.max(mostEdits[0], (int) deletions);
-        });
+    fleet
+        .nodes
+        .tally("t0")
+        .disk()
+        .observe(
+            batch -> {
+              long deletions =
+                  batch.edits().stream()
+                      .filter(
+                          edit ->
+                              edit instanceof Batch.Delete(byte[] key) && Space.ANSWERS.has(key))
+                      .count();
+              mostEdits[0] = Math.max(mostEdits[0], (int) deletions);
+            });
     FakeDisk.Copy old = fleet.nodes.tally("t1").disk().durableCopy();
     expireAnswers();
     fleet.nodes.tally("t1").restore(old);
@@ -301,7 +311,10 @@ class StateOutputTest {
   private void flap(String parcel, int changes, long from) {
     List<byte[]> scans =
         IntStream.range(0, changes)
-            .mapToObj(i -> Values.encode(List.of(parcel, "d000", from + i, i % 2 == 0 ? "arrive" : "delivered")))
+            .mapToObj(
+                i ->
+                    Values.encode(
+                        List.of(parcel, "d000", from + i, i % 2 == 0 ? "arrive" : "delivered")))
             .toList();
     assertThat(fleet.append("d000", "scan", scans)).isInstanceOf(Depot.Acked.class);
   }

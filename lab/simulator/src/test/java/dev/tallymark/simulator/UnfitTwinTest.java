@@ -34,6 +34,15 @@ class UnfitTwinTest {
   }
 
   @Test
+  void norDoesOneThatTheCopyWouldLeaveWithNone() {
+    fill();
+    setRoom("t2", fleet.tally("t0").disk().files().bytes() + (16 << 20));
+    fleet.tally("t1").crash();
+    fleet.world.run(90_000);
+    assertThat(twins()).containsExactly("t0", "t1");
+  }
+
+  @Test
   void oneThatLosesItsRoomGivesThePlaceBack() {
     Deployment missing = fill();
     fleet.tally("t1").crash();

@@ -9,7 +9,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.PlacedShard;
 import dev.tallymark.tally.TwinConditions.Trouble;
 import dev.tallymark.tally.answers.Answers;
-import dev.tallymark.tally.copy.TwinFetch;
+import dev.tallymark.tally.twin.DiskRoom;
 import dev.tallymark.tally.view.TwinCondition;
 import dev.tallymark.tally.view.TwinCondition.Hindrance;
 import java.util.ArrayList;
@@ -157,7 +157,7 @@ final class TwinStandby {
     TwinCondition own = conditions.here(shard);
     long needed = conditions.bytesOf(shard);
     // A node with room to spare comes first.
-    return TwinFetch.fits(needed, own.roomBytes())
+    return DiskRoom.mayTakeOn(needed, own.roomBytes())
         && (own.roomBytes() / 2 >= needed || lacking > wait + BUSY_MILLIS / 2)
         && (isLost || trouble.filter(one -> hasMoreThan(one, own)).isPresent());
   }

@@ -58,9 +58,19 @@ public final class AnswerBorrower implements Fetch.Taker {
                 log ->
                     !(offered.get(log.program()) instanceof LogContents theirs)
                         || theirs.sum() != log.sumOfFirst(log.length()))
-            .mapToLong(log -> claimOf(log).through())
+            .mapToLong(this::hasEvidenceThrough)
             .min()
             .orElse(Time.FOR_EVER);
+  }
+
+  /**
+   * A program that came while this node was away has answers of any age. The closes that the node
+   * has kept for the others cover those too, since any later close does.
+   */
+  private long hasEvidenceThrough(AnswerLog log) {
+    return log.progress() == Time.NEVER && !(scope instanceof AfterWriteOff)
+        ? answers.furthestProgressBefore(log.program())
+        : claimOf(log).through();
   }
 
   private List<AnswerLog> wantedFrom(long origin) {

@@ -94,7 +94,15 @@ public final class Answers {
     newLane =
         lane ->
             new AnswerLane(
-                host, lane, this.fleet, evidence, writer, diskGuard, plans, whenSuspended);
+                host,
+                lane,
+                this.fleet,
+                evidence,
+                writer,
+                diskGuard,
+                byOrigin,
+                plans,
+                whenSuspended);
     Space.ANSWERS.endedIn(host.disk(), fleet).stream()
         .flatMap(ended -> ended.lanes().stream())
         .forEach(lane -> AnswerLane.erase(lane, host.disk()));

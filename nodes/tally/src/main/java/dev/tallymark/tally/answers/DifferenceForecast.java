@@ -158,7 +158,8 @@ public final class DifferenceForecast {
     var step = new DifferenceStep(log, period);
     for (Entry entry : entries) {
       Change change = changeOf(entry);
-      List<Change> stored = log.changesOf(entry.output()).orElseThrow().ofTuple(change.tuple(), step.lastDate());
+      List<Change> stored =
+          log.changesOf(entry.output()).orElseThrow().ofTuple(change.tuple(), step.lastDate());
       step.admit(entry, change, historyOf(step, entry.output(), change.tuple(), stored));
       take(step);
     }
@@ -170,7 +171,8 @@ public final class DifferenceForecast {
     tasks.add(
         () -> {
           var step = new DifferenceStep(log, period);
-          List<List<Change>> tuples = changes.tuplesAfter(last.getFirst(), new byte[0], step.lastDate());
+          List<List<Change>> tuples =
+              changes.tuplesAfter(last.getFirst(), new byte[0], step.lastDate());
           for (List<Change> stored : tuples) {
             byte[] tuple = stored.getFirst().tuple();
             step.deleteIfDue(output, historyOf(step, output, tuple, stored), until);

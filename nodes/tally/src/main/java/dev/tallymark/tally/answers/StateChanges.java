@@ -1,7 +1,5 @@
 package dev.tallymark.tally.answers;
 
-import java.util.PriorityQueue;
-import java.util.stream.Stream;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.StateOutput;
@@ -15,6 +13,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
 
 /**
  * The changes of one state's tuples in an answer log. The log's identities are the index: each is a

@@ -192,7 +192,9 @@ final class StateDifferences {
           change,
           histories.computeIfAbsent(
               new TupleId(entry.output(), ByteBuffer.wrap(change.tuple())),
-              _ -> step.historyOf(change.tuple(), changes.ofTuple(change.tuple(), step.lastDate()))));
+              _ ->
+                  step.historyOf(
+                      change.tuple(), changes.ofTuple(change.tuple(), step.lastDate()))));
     }
     write(step);
   }

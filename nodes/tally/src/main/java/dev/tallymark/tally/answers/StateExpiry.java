@@ -1,6 +1,5 @@
 package dev.tallymark.tally.answers;
 
-import java.util.HashMap;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -9,6 +8,7 @@ import dev.tallymark.tally.answers.StateChanges.Change;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -66,8 +66,8 @@ final class StateExpiry {
 
   /**
    * What may go of the tuples of some expired changes, which are in the log's order. A change goes
-   * by itself if a settled deletion follows it. The last such deletion takes all that is left before
-   * it along, so the tuple never seems to hold again.
+   * by itself if a settled deletion follows it. The last such deletion takes all that is left
+   * before it along, so the tuple never seems to hold again.
    */
   List<Change> forgettable(int output, StateChanges changes, List<Entry> expired) {
     var gone = new ArrayList<Change>();
@@ -92,7 +92,9 @@ final class StateExpiry {
         deletedAt.put(tuple, change.at());
         List<Change> left = changes.ofTuple(change.tuple(), change.at());
         if (!StateChanges.mayLackEarlier(left, change.at())) {
-          gone.addAll(upToTheLastDeletion(output, left.stream().filter(one -> one.at() <= change.at()).toList()));
+          gone.addAll(
+              upToTheLastDeletion(
+                  output, left.stream().filter(one -> one.at() <= change.at()).toList()));
         }
       }
     }
@@ -164,11 +166,15 @@ final class StateExpiry {
         }
       }
       log.forget(other.output, gone);
-      tuples = tuplesAfter(other.output, Optional.of(tuples.getLast().getFirst().tuple()), other.settled);
+      tuples =
+          tuplesAfter(
+              other.output, Optional.of(tuples.getLast().getFirst().tuple()), other.settled);
     }
   }
 
-  /** If the list is cut short, its first deletion stays to end the rest, until a sweep takes them. */
+  /**
+   * If the list is cut short, its first deletion stays to end the rest, until a sweep takes them.
+   */
   private List<Change> deleted(List<Change> latestFirst, Set<ByteBuffer> kept, long settled) {
     var gone = new ArrayList<Change>();
     boolean isGone = false;
@@ -176,7 +182,9 @@ final class StateExpiry {
     for (Change change : latestFirst.reversed()) {
       isAfterADeletion |= !change.inserts();
       if (isAfterADeletion && change.inserts() && change.position().isPresent()) {
-        isGone = Math.max(change.at(), stampOf(change)) <= settled && !kept.contains(ByteBuffer.wrap(change.row()));
+        isGone =
+            Math.max(change.at(), stampOf(change)) <= settled
+                && !kept.contains(ByteBuffer.wrap(change.row()));
       }
       if (isGone) {
         gone.add(change);

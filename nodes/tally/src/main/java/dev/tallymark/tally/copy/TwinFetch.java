@@ -65,11 +65,6 @@ public final class TwinFetch {
     enter(Step.LIST);
   }
 
-  /** Whether a copy of so many bytes may begin in that room. */
-  public static boolean fits(long needed, long room) {
-    return needed + Math.min(RESERVE_BYTES, needed / 8) <= room;
-  }
-
   public String lender() {
     return lender;
   }
@@ -160,7 +155,7 @@ public final class TwinFetch {
     long needed = StoredFile.bytesOf(lacking);
     if (lacking.isEmpty()) {
       fetched(FileFetch.Outcome.WHOLE);
-    } else if (fits(needed, files.folder().room())) {
+    } else if (needed + Math.min(RESERVE_BYTES, needed / 8) <= files.folder().room()) {
       chunks = new FileFetch(context, this::send, lacking, step == Step.REST, this::fetched);
     } else if (now() - stepSince < SWEEP_MILLIS) {
       alarm.within(RETRY_MILLIS);

@@ -81,6 +81,15 @@ public final class DiskRoom {
     return free < CRITICAL_RESERVE_BYTES && copiedBytes > Math.max(LEAST_ROOM_BYTES, free);
   }
 
+  /**
+   * Whether a node may volunteer for a further twin. Were it short of room afterwards, its own
+   * twins and its vote would be at stake, just when another node is lost.
+   */
+  public static boolean mayTakeOn(long twinBytes, long roomBytes) {
+    return roomBytes - twinBytes
+        >= Math.clamp(twinBytes, CRITICAL_RESERVE_BYTES, 2 * RESERVE_BYTES);
+  }
+
   /** The room that files have on a second disk, beside that of the store's own. */
   public static long overflowBytes(Scratch disk, FileStore files) {
     return Math.max(0, files.room() - disk.freeDiskBytes());
