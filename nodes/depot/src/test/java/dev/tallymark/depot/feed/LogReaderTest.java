@@ -101,6 +101,15 @@ class LogReaderTest {
   }
 
   @Test
+  void soAreAllOfALanesProgramsIfTheyStopOneAfterAnother() {
+    fill(new Pace(new TreeMap<>(Map.of(1L, 50L, 2L, 90L))));
+    DepotClaim claim = fill(Pace.FREE);
+    assertThat(claim.backfilling()).containsExactly(1L, 2L);
+    assertThat(claim.coverage().of(2).horizon()).isEqualTo(90);
+    assertThat(claim.coverage().usual().horizon()).isEqualTo(CLOSES);
+  }
+
+  @Test
   void aStrayIsNotSentAgainWhatThePackHasHad() {
     fill(stop(2, Pace.HELD));
     assertThat(fill(Pace.FREE).coverage().of(2).horizon()).isEqualTo(CLOSES);
