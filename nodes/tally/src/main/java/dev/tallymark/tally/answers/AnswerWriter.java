@@ -49,6 +49,9 @@ final class AnswerWriter {
 
   final Sightings.Allowance allowance = new Sightings.Allowance(FILTER_BYTES);
 
+  /** How many answers were repeats that {@link #recent} no longer had. */
+  long oldRepeats;
+
   /** The origins of the logs whose programs are suspended. */
   final Set<Long> suspended = new LinkedHashSet<>();
 

@@ -6,6 +6,8 @@ import dev.tallymark.node.fleet.Priority;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /**
  * Orders the work that answers cause on a node's first thread: taking them from the twins, and
@@ -25,6 +27,11 @@ final class DeliveryQueue {
   /** Something to do, and about how many answers it concerns. */
   interface Task extends Runnable {
     int answers();
+
+    /** Once it has run: how many of those the node had had for long. */
+    default long oldRepeats() {
+      return 0;
+    }
   }
 
   /**
@@ -32,33 +39,50 @@ final class DeliveryQueue {
    * tasks, each small one would wait for several large ones.
    */
   private static final class Backlog {
-    final LinkedHashSet<Task> messages = new LinkedHashSet<>();
+    /** {@code runNext} returns about how many answers that concerned. */
+    private record Kind(BooleanSupplier isEmpty, IntSupplier runNext) {}
+
+    final TwinMessages messages = new TwinMessages();
     final LinkedHashSet<Task> withAnswers = new LinkedHashSet<>();
     final LinkedHashSet<Task> withProgress = new LinkedHashSet<>();
 
+    private final Kind taking = new Kind(messages::isEmpty, messages::runNext);
+    private final Kind handing = kindOf(withAnswers);
+
     /** A close gives thousands of subscribers only progress to hear, which is least urgent. */
-    private final List<LinkedHashSet<Task>> rota =
-        List.of(messages, withAnswers, messages, withAnswers, withProgress);
+    private final List<Kind> rota = List.of(taking, handing, taking, handing, kindOf(withProgress));
 
     /** By place in the rota, how much more work it has had than the last one that was chosen. */
     private final long[] lead = new long[rota.size()];
+
+    private static Kind kindOf(LinkedHashSet<Task> subscribers) {
+      return new Kind(
+          subscribers::isEmpty,
+          () -> {
+            Task task = subscribers.removeFirst();
+            int answers = task.answers();
+            task.run();
+            return answers;
+          });
+    }
 
     boolean isEmpty() {
       return messages.isEmpty() && withAnswers.isEmpty() && withProgress.isEmpty();
     }
 
-    Task remove() {
+    /** Returns the work that it was. */
+    int runNext() {
       int next = -1;
       for (int place = 0; place < lead.length; place++) {
-        if (!rota.get(place).isEmpty() && (next < 0 || lead[place] < lead[next])) {
+        if (!rota.get(place).isEmpty.getAsBoolean() && (next < 0 || lead[place] < lead[next])) {
           next = place;
         }
       }
       long least = lead[next];
       Arrays.setAll(lead, place -> Math.max(0, lead[place] - least));
-      Task task = rota.get(next).removeFirst();
-      lead[next] = WORK_A_TASK + task.answers();
-      return task;
+      int work = WORK_A_TASK + rota.get(next).runNext.getAsInt();
+      lead[next] = work;
+      return work;
     }
   }
 
@@ -74,12 +98,12 @@ final class DeliveryQueue {
     turn = new Alarm(clock, this::turn);
   }
 
-  /** Messages of one lane keep their order. The flows' windows bound how many can wait. */
-  void receive(Priority priority, Task message) {
+  /** Messages of equal flows keep their order. The flows' windows bound how many can wait. */
+  void receive(Priority priority, Object flow, Task message) {
     if (priority == Priority.CRITICAL) {
       message.run();
     } else {
-      backlogOf(priority).messages.add(message);
+      backlogOf(priority).messages.add(flow, message);
       turn.within(0);
     }
   }
@@ -110,9 +134,7 @@ final class DeliveryQueue {
     for (Backlog backlog :
         backgroundFirst ? List.of(background, normal) : List.of(normal, background)) {
       while (left > 0 && !backlog.isEmpty()) {
-        Task task = backlog.remove();
-        left -= WORK_A_TASK + task.answers();
-        task.run();
+        left -= backlog.runNext();
       }
     }
     if (!normal.isEmpty() || !background.isEmpty()) {

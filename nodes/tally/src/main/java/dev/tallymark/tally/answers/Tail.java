@@ -180,6 +180,7 @@ final class Tail {
     }
     long date = Sightings.dateOf(relation, tuple.values());
     if (isStored(identity, hash, date)) {
+      writer.oldRepeats++;
       return false;
     }
     writer.recent.add(identity, hash, new Recent.Arrival(tuple.stamp(), length));

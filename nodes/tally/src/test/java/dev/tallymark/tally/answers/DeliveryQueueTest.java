@@ -18,7 +18,8 @@ class DeliveryQueueTest {
 
   @Test
   void aCriticalAnswerWaitsForOneTurnOfTheOthersAtMost() {
-    IntStream.range(0, 1_000).forEach(_ -> queue.receive(Priority.NORMAL, task("normal", 500)));
+    IntStream.range(0, 1_000)
+        .forEach(_ -> queue.receive(Priority.NORMAL, "t0", task("normal", 500)));
     queue.wake(Priority.CRITICAL, task("critical", 1));
     drain();
     assertThat(done).hasSize(1_001);
@@ -27,7 +28,8 @@ class DeliveryQueueTest {
 
   @Test
   void aFloodOfMessagesStarvesNeitherSubscribersNorTheBackground() {
-    IntStream.range(0, 1_000).forEach(_ -> queue.receive(Priority.NORMAL, task("message", 500)));
+    IntStream.range(0, 1_000)
+        .forEach(_ -> queue.receive(Priority.NORMAL, "t0", task("message", 500)));
     queue.wake(Priority.NORMAL, task("progress", 0));
     queue.wake(Priority.NORMAL, task("answers", 1));
     queue.wake(Priority.BACKGROUND, task("background", 1));
@@ -37,10 +39,24 @@ class DeliveryQueueTest {
 
   @Test
   void hundredsThatAwaitOnlyProgressDoNotEachWaitForLargeMessages() {
-    IntStream.range(0, 2_000).forEach(_ -> queue.receive(Priority.NORMAL, task("message", 500)));
+    IntStream.range(0, 2_000)
+        .forEach(_ -> queue.receive(Priority.NORMAL, "t0", task("message", 500)));
     IntStream.range(0, 400).forEach(_ -> queue.wake(Priority.NORMAL, task("progress", 0)));
     drain();
     assertThat(done.lastIndexOf("progress")).isLessThan(420);
+  }
+
+  @Test
+  void aTwinThatSendsOldRepeatsGetsLittleWhileLiveOnesWait() {
+    IntStream.range(0, 16).forEach(_ -> queue.receive(Priority.NORMAL, "t0", task("old", 500)));
+    for (int i = 0; i < 200; i++) {
+      queue.receive(Priority.NORMAL, "t1", task("live " + i, 100));
+    }
+    drain();
+    assertThat(done.subList(0, done.indexOf("live 199"))).filteredOn("old"::equals).hasSize(3);
+    assertThat(done.stream().filter(name -> !name.equals("old")))
+        .containsExactlyElementsOf(IntStream.range(0, 200).mapToObj(i -> "live " + i).toList());
+    assertThat(done).hasSize(216);
   }
 
   @Test
@@ -62,6 +78,11 @@ class DeliveryQueueTest {
       @Override
       public int answers() {
         return answers;
+      }
+
+      @Override
+      public long oldRepeats() {
+        return name.equals("old") ? answers : 0;
       }
 
       @Override
