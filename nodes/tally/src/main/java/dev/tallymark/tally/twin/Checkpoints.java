@@ -23,6 +23,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Saves a twin in short steps, while it goes on working.
@@ -72,6 +74,8 @@ final class Checkpoints {
       Blob.Draft draft,
       ProgramSaves programs) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
+
   private static final long CHECKPOINT_MILLIS = 10_000;
 
   /** The time between checkpoints, as a multiple of the work that the last one was. */
@@ -114,6 +118,7 @@ final class Checkpoints {
   private static final long QUIET_UNTIL_MILLIS = 700;
 
   private final Host host;
+  private final LaneShard shard;
   private final Blob blob;
   private final TwinStore store;
   private final KnownSchema schemas;
@@ -157,6 +162,7 @@ final class Checkpoints {
       SavedPurge purge,
       BooleanSupplier isFirstTwin) {
     this.host = host;
+    this.shard = shard;
     this.store = store;
     this.evaluations = evaluations;
     this.places = places;
@@ -408,6 +414,19 @@ final class Checkpoints {
       mustEnd = false;
       isHurried = false;
       awaitTurn();
+      logIfOld(current);
+    }
+  }
+
+  private void logIfOld(Saving ended) {
+    if (dueAt - ended.since > LONGEST_DELAY_MILLIS) {
+      LOG.info(
+          "{} saved in {} s, with {} ms of work and {} MiB of state. The next begins in {} s",
+          shard,
+          (now() - ended.since) / 1_000,
+          spentMillis,
+          ended.programs.savedStateBytes() >> 20,
+          (dueAt - now()) / 1_000);
     }
   }
 
