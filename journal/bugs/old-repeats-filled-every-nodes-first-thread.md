@@ -26,7 +26,8 @@ An answer is still a repeat only if its identity is found, so a late one is stil
 | --- | --- |
 | Drop what the progress covers | It gives up the guard against a late answer, which has caught several bugs |
 | Remember more | Six minutes of the peak are a gigabyte |
-| Read a lagging twin's flow only when there is time | It would never be read to its end, and the shard would have no second source |
+| Only read a lagging twin's flow when there is time | At 15 µs a repeat it would never be read to its end, and the shard would have no second source |
+| Have the twin leave out what a receiver has | That too gives up the guard |
 
 Old repeats also no longer displace new answers from that memory.
 
@@ -37,7 +38,11 @@ Old repeats also no longer displace new answers from that memory.
 | 1ba85ae45 | 14.9 s | 0.94 cores | 25 s |
 | with the fix | 3.4 s | 0.53 cores | 10 s |
 
-**Test.** `CoveredAnswersTest.theRepeatsOfATwinThatLagsTakeFewReads` counts the reads, and has a mutant.
+**A second cure.** The next run at the full size, still without that fix, stalled every node's subscribers for up to 66 s while two twins returned. By our estimate their repeats would have filled the thread even at 3 µs.
+All flows waited in one queue, so each got a window a round, and a live flow's window is 64 small messages. `TwinMessages` now gives the flows equal work, and counts an old repeat 17 times.
+With 110,000 answers a second and a pause of 20 s, the worst wait of a healthy node's subscriber in each 5 s of the catching up fell from 780 to 1,077 ms to 329 to 629. It was 146 to 721 before the pause. That is one run each.
+
+**Test.** `DeliveryQueueTest.aTwinThatSendsOldRepeatsGetsLittleWhileLiveOnesWait` has a mutant. `CoveredAnswersTest.theRepeatsOfATwinThatLagsTakeFewReads` counts the reads, and has a mutant.
 
 **Cost.** Up to about 14 MB of heap, by arithmetic, once a twin has lagged. With S shards, a node reads S answers for each repeat of one twin.
 

@@ -28,6 +28,10 @@ class WholeTest {
       parcels(w, n) :- seen(_, w), n = count : { seen(_, w) }.
       """;
 
+  private static final String WORDY =
+      ".decl o(text: symbol) .output o o(cat(p, \"%s\")) :- scan{parcel: p}."
+          .formatted("x".repeat(2_000));
+
   private final ScriptedFleet fleet = new ScriptedFleet(1, 2, 2);
   private final Deployment hourly = fleet.deploy("hourly", HOURLY);
   private final Machine<TallyNode> node = fleet.tally("t1");
@@ -48,6 +52,23 @@ class WholeTest {
     fleet.close(progress + HOUR, "d000");
     fleet.world.run(8_000);
     assertThat(fleet.progressOf("t1", hourly)).isEqualTo(progress + HOUR);
+  }
+
+  /** What the other twin has said in front of its backlog of answers is long out of date. */
+  @Test
+  void norWhileItReadsThatTwinsAnswersLateAfterAPause() {
+    fleet.deploy("wordy", WORDY);
+    scan(1);
+    node.pause();
+    scan(30);
+    fleet.world.network().delay(one -> one.to().equals("t1") ? 700 : 0);
+    fleet.world.network().lose(one -> one.to().equals("t1") && one.from().startsWith("d000"));
+    node.resume();
+    fleet.world.run(8_000);
+
+    assertThat(fleet.progressOf("t1", hourly)).isLessThan(fleet.progressOf("t0", hourly));
+    assertThat(node.node().awaited()).anyMatch(what -> what.contains("are behind here"));
+    assertThat(node.node().isWhole()).isFalse();
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -30,8 +31,12 @@ public final class Inbox {
     /** False if it cannot use the items yet. */
     boolean take(List<Item> items);
 
-    /** One twin's statement is now true here. Two twins' statements are never merged (I3). */
-    void sealed(int shard, String node, In statement);
+    /**
+     * One twin's statement is now true here. Two twins' statements are never merged (I3).
+     *
+     * @param outlook a later one, which is not true here yet
+     */
+    void sealed(int shard, String node, In statement, Optional<In> outlook);
 
     /** Its place in some outbox has changed, which is worth saving. */
     void moved();
@@ -256,13 +261,14 @@ public final class Inbox {
         refused(Floor.read(in));
         return;
       }
+      Optional<In> outlook = Optional.of(new In(in.bytes())).filter(In::hasMore);
       refusals.remove(twin);
       heard.set(twin.shard());
       heardTwins.add(twin);
       if (trails.of(twin.shard()).add(Place.read(in))) {
         receiver.moved();
       }
-      receiver.sealed(twin.shard(), twin.node(), in);
+      receiver.sealed(twin.shard(), twin.node(), in, outlook);
     }
 
     @Override
