@@ -93,7 +93,12 @@ class Overload:
 
     def wait(self, what: str, condition: Callable[[], object]) -> None:
         began = time.time()
-        if not until(lambda: self.check_health() or condition(), PATIENCE, 0.5):
+
+        def is_met() -> object:
+            self.check_health()
+            return condition()
+
+        if not until(is_met, PATIENCE, 0.5):
             states = {node: (self.progress(node), self.fleet.health(node).json) for node in self.present()}
             raise Broken(f"not in {PATIENCE} s: {what}. All is closed through {self.closed}: {states}")
         say(f"{what}, after {time.time() - began:.0f} s")
@@ -117,6 +122,7 @@ class Overload:
         closed_at: dict[int, float] = {}
         waits: list[float] = []
         over = threading.Event()
+        told = [self.closed]
 
         def watch() -> None:
             while not over.wait(0.01):
@@ -128,7 +134,6 @@ class Overload:
                     waits.extend(time.time() - closed_at.pop(close) for close in list(closed_at) if told[0] < close <= data["through"])
                     told[0] = data["through"]
 
-        told = [self.closed]
         for job in (watch, listen):
             threading.Thread(target=job, daemon=True).start()
         yield
