@@ -95,13 +95,13 @@ class Campaign:
         else:
             program = self.dice.choice(self.programs)
             k = self.dice.choice([k for k in program.shape.choices if k != program.changes[-1][1]])
-            if program.shape.is_window and k > program.changes[-1][1] and (at + 1) % k:
+            if program.shape.is_window and program.changes[-1][1] <= (at + 1) % k:
                 at = self.last_change = self.start_between_windows(program, k, at)
             if self.put("edits", f"/v1/programs/{program.name}?replace=true&start={at}", program.shape.source(k)):
                 program.changes.append((at, k, self.tables))
 
     def start_between_windows(self, program: Program, k: int, at: int) -> int:
-        """A longer window must be refused at any other time than the last moment before it begins, and the refusal must name that."""
+        """A longer window must be refused once its start has had a total, and the refusal must name the last moment before the next."""
         start = (at // k + 1) * k - 1
         path = f"/v1/programs/{program.name}?replace=true&start={at}"
         reply = self.fleet.insist(self.fleet.tallies, "PUT", path, program.shape.source(k), token=self.fleet.admin, timeout=30, seconds=PATIENCE_SECONDS)

@@ -2,8 +2,9 @@
 import bisect
 import functools
 import operator
+import re
 from collections import Counter, defaultdict
-from math import inf
+from math import inf, lcm
 
 import model
 from history import LEAVES_A_NODE_WORKING, LONGEST_WAIT_MS, Change, Timeline, time_or
@@ -498,6 +499,8 @@ class Judge:
                 elif status == 422 and kind == "priority" and "written off" in detail:
                     # `final_catalog` and `subscribers` demand that the program runs on where it is.
                     self.expect(any(other["sent"] < call["t"] for other in self.of["write-off"]), "F5 P6", "a call was refused for a write-off that nobody made", *where)
+                elif status == 422 and "would become longer" in detail:
+                    self.expect(self.lengthens_a_window(call), "F5 V2", "a change was refused for a longer window that it does not make", *where)
                 elif status == 412 and kind == "delete":
                     # A table whose call got no reply can come between the 428 and the repeat, and changes its readers' tags.
                     listings = self.history.programs[call["program"]].listings
@@ -508,6 +511,17 @@ class Judge:
                     too_late = status == 409 and kind in ("replace", "restore", "table")
                     repeated = status == 404 and kind == "delete"
                     self.expect(status in (0, 200, 201, 204, 429, 503) or too_late or repeated, "F5 P2", "a good call was refused for good", *where)
+
+    def lengthens_a_window(self, call):
+        """Whether it gave a start inside a window of a report that has had shorter ones, and was told a later start at which those end."""
+        texts = [other["source"] for other in self.of["deploy"] + self.of["replace"]
+                 if other.get("program") == call.get("program") and "source" in other and other["sent"] < call["t"] and other["status"] < 400]
+        told = re.search(r"`start` (\d+),", call["reply"]["detail"])
+        if not texts or not told or call.get("start") is None:
+            return False
+        name, length, _ = model.identify(call.get("source", texts[0]))
+        shorter = [k for other, k, _ in map(model.identify, texts) if model.SHAPES[other].key and k < length]
+        return bool(model.SHAPES[name].key) and any(0 < int(told[1]) - call["start"] < lcm(length, k) and (int(told[1]) + 1) % k == 0 for k in shorter)
 
     def is_stored(self, call):
         """Whether the look-back of a refused deploy or replacement is surely above `expired_through`."""
