@@ -29,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * judged then. The rest is noted, and judged once the last fact and the last depot are known.
  */
 final class Judge {
+  private static final Pattern MISSED = Pattern.compile("^it was changed while (\\w+)");
+
   record Row(String relation, List<Object> values) {}
 
   private record Given(Row row, int version, boolean catchesUp) {}
@@ -78,6 +82,7 @@ final class Judge {
   private long maySuspendFrom = Long.MAX_VALUE;
   private long suspensions;
   private boolean hasForeignPlan;
+  private boolean hasMissedASite;
 
   private long expiries;
 
@@ -112,6 +117,13 @@ final class Judge {
       lostByVersion = cluster.newestFleet().version();
       return;
     }
+    if (MISSED.matcher(reason) instanceof Matcher site
+        && site.find()
+        && wasChangedWithout(site.group(1))) {
+      lostByVersion = cluster.newestFleet().version();
+      hasMissedASite = true;
+      return;
+    }
     if (reason.startsWith(Planned.Unusable.OTHER_VERSION)
         && hasForeignPlan
         && cluster.copies().mayHaveLostPlans()
@@ -124,6 +136,19 @@ final class Judge {
     boolean maySuspend = cluster.world().now() >= maySuspendFrom && idleSince.isEmpty();
     Violation.check(maySuspend, "no ordinary program is suspended", reason, program);
     suspensions++;
+  }
+
+  /** Whether a later run of it reads facts of that site, and the site is written off. */
+  private boolean wasChangedWithout(String depot) {
+    return cluster.isWrittenOff(depot)
+        && cluster.fleets().values().stream()
+            .flatMap(Fleet::restartable)
+            .filter(run -> run.origin() == program.origin() && run.id() != run.origin())
+            .anyMatch(run -> cluster.readsWrittenOffFacts(run.origin(), run.since()));
+  }
+
+  boolean hasMissedASite() {
+    return hasMissedASite;
   }
 
   /**

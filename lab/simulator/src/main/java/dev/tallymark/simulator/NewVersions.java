@@ -41,6 +41,7 @@ final class NewVersions {
 
   private static final Pattern NUMBER = Pattern.compile("(?<![\\w.\"])\\d{1,2}(?![\\d\"]|\\.\\d)");
   private static final Pattern LOST_WAITS = Pattern.compile("were written off with (\\w+)");
+  private static final Pattern SCHEDULED = Pattern.compile("^these rules are to begin at (\\d+)");
   private static final Pattern TOTALS = Pattern.compile("^the totals of `(\\w+)`");
   private static final Pattern WINDOWS = Pattern.compile("^the windows of `(\\w+)`");
   private static final Pattern FORGOTTEN =
@@ -208,6 +209,7 @@ final class NewVersions {
                       .allMatch(
                           one ->
                               mayKeepFromStarting(one.getKey(), one.getValue(), askedUnder.get())
+                                  || putsOffAnEdit(one.getKey(), one.getValue(), at)
                                   || source
                                       .filter(
                                           text ->
@@ -259,6 +261,16 @@ final class NewVersions {
     Retention retention = cluster.newestFleet().retention();
     return reason.contains("expired")
         && (retention.expiredThrough() != Time.NEVER || retention.answersMillis().isPresent());
+  }
+
+  private boolean putsOffAnEdit(String name, String reason, OptionalLong at) {
+    Matcher scheduled = SCHEDULED.matcher(reason);
+    return scheduled.find()
+        && cluster.fleets().values().stream()
+            .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
+            .map(Deployment::sourceInForceFrom)
+            .anyMatch(
+                from -> from == Long.parseLong(scheduled.group(1)) && from < at.orElse(Time.NEVER));
   }
 
   /** Longer windows bar only a time that the caller has named, unless they never begin together. */

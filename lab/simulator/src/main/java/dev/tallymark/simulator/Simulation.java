@@ -836,7 +836,8 @@ public final class Simulation {
   }
 
   private static boolean isStranded(Judge judge) {
-    return judge.mayHaveLostAnswers() && !judge.strandedRuns().isEmpty();
+    return (judge.mayHaveLostAnswers() || judge.hasMissedASite())
+        && !judge.strandedRuns().isEmpty();
   }
 
   private void tell(String what) {

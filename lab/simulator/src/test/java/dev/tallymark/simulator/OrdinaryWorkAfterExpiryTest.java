@@ -16,6 +16,8 @@ import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Facts are kept for five days, which is more than any of these calls needs. */
 class OrdinaryWorkAfterExpiryTest {
@@ -36,6 +38,13 @@ class OrdinaryWorkAfterExpiryTest {
       .decl o(parcel: symbol) .output o
       o(p) :- scan{parcel: p, depot: d, at: t, status: "pickup", due: e}, t <= e, %s,
               !{ scan{parcel: p, at: u, status: "done"}, t < u, u <= e }.
+      """;
+
+  private static final String READ_FIRST =
+      """
+      .decl mine(parcel: symbol, at: time, due: time) .decl o(parcel: symbol) .output o
+      mine(p, t, e) :- scan{parcel: p, depot: d, at: t, status: "pickup", due: e}, %s.
+      o(p) :- mine(p, t, e), !{ scan{parcel: p, at: u, status: "done"}, t < u, u <= e }.
       """;
 
   private final OfficeFleet fleet = new OfficeFleet(SCHEMA, 1, 2, 2, 1).withOffice();
@@ -72,6 +81,54 @@ class OrdinaryWorkAfterExpiryTest {
   @Test
   void norIfItReadsAnotherKeyAsOfItsDeadline() {
     editAfterAFinishedPickup("account{customer: d} @ e + 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "account{customer: d} @ t",
+        "!account{customer: p} @ t, !account{customer: \"x\"} @ t"
+      })
+  void norIfItReadsAsOfThePickupButAnOpenOneKeepsItsAlert(String read) {
+    String late = READ_FIRST.formatted(read);
+    fleet.retain(5 * DAY);
+    fleet.change("account", false, "d000", 1L);
+    Deployment program = fleet.deploy("late", late);
+    fleet.send("scan", "done", "d000", HOUR, "pickup", 365 * DAY);
+    fleet.send("scan", "done", "d001", 2 * HOUR, "done", 0L);
+    fleet.send("scan", "expired", "d000", HOUR, "pickup", 15 * DAY);
+    fleet.send("scan", "kept", "d000", 13 * DAY, "pickup", 17 * DAY);
+    expire();
+    String edited = late.replace("u <= e", "u <= e + 2h");
+
+    assertThat(ann.replace(program, edited).toString()).contains("waits ends at " + 15 * DAY);
+    closeOnDay(16);
+    assertThat(ann.replace(program, edited)).isInstanceOf(ReplaceOutcome.Done.class);
+    closeOnDay(18);
+    assertThat(fleet.rows(program)).containsExactly(List.of("expired"), List.of("kept"));
+  }
+
+  @Test
+  void norDoesAWriteOff() {
+    String late = READ_FIRST.formatted("account{customer: d} @ t");
+    Deployment program = fleet.deploy("late", late);
+    fleet.send("scan", "P", "d001", HOUR, "pickup", 5 * HOUR);
+    closeOnDay(1);
+    ScriptedFleet.site("d001").forEach(node -> fleet.nodes.member(node).crash());
+    fleet.nodes.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    fleet.nodes.world.run(60_000);
+    fleet.nodes.world.setWallMillis(3 * DAY);
+    fleet.close(3 * DAY, "d000", OfficeFleet.OFFICE);
+    fleet.nodes.world.run(60_000);
+
+    assertThat(ann.replace(program, late.replace("u <= e", "u <= e + 2h")))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  private void closeOnDay(int day) {
+    fleet.nodes.world.setWallMillis(day * DAY);
+    fleet.close(day * DAY, "d000", "d001", OfficeFleet.OFFICE);
+    fleet.nodes.world.run(60_000);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.tallymark.language.core.Literal.Atom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Where a running plan can hold something that rests on a fact which the next run leaves out, and
@@ -39,8 +40,7 @@ public record PlanWaits(
     List<WaitingStep> lasting =
         steps.stream().filter(one -> !one.trails() && one.longestMillis() > age).toList();
     boolean atDepots = lasting.stream().anyMatch(one -> one.stage() == 0);
-    // A candidate that moves between shards could be missed at both.
-    boolean atShards = lasting.stream().anyMatch(WaitingStep::crossesStages);
+    boolean atShards = false;
     var joined = new ArrayList<JoinedTable>();
     for (Placed placed : ways.steps()) {
       if (placed.step() instanceof Step.Rank) {
@@ -62,6 +62,15 @@ public record PlanWaits(
           }
         }
       }
+    }
+    // A candidate that moves between shards could be missed at both. After a short wait, those of
+    // old facts have all moved.
+    for (WaitingStep later : lasting) {
+      Set<String> before = ways.beneath(List.of(later.step().candidate().relation()));
+      atShards |=
+          later.crossesStages()
+              && (lasting.stream().anyMatch(one -> before.contains(one.step().head().relation()))
+                  || joined.stream().anyMatch(one -> before.contains(one.table.relation().name())));
     }
     return new PlanWaits(steps, List.copyOf(joined), atDepots, atShards);
   }

@@ -206,6 +206,12 @@ final class PlanWays {
         .allMatch(name -> relation(name).isReference());
   }
 
+  private boolean isOfAReference(Atom atom) {
+    return readsOnlyReferences(atom)
+        && beneath(List.of(atom.relation())).stream()
+            .noneMatch(name -> relation(name).kind() instanceof Relation.Tick);
+  }
+
   private boolean hasWaitedUntil(Atom row, Term time, int depth) {
     List<Placed> sources = byHead.getOrDefault(row.relation(), List.of());
     if (sources.isEmpty()
@@ -283,6 +289,11 @@ final class PlanWays {
 
   private Optional<Atom> findOldestInput(Step.Join join) {
     List<Atom> inputs = inputsOf(join);
+    // A reference's rows never expire, however old they are.
+    List<Atom> expiring = inputs.stream().filter(one -> !isOfAReference(one)).toList();
+    if (expiring.size() == 1) {
+      return Optional.of(expiring.getFirst());
+    }
     List<Term> clocks =
         inputs.stream()
             .flatMap(atom -> clockColumnOf(atom).map(atom.arguments()::get).stream())

@@ -41,6 +41,7 @@ final class QueryParameters {
           "POST /v1/programs/:name/versions/:number/restore",
               List.of("start", "force", "local_work", "handover"),
           "PUT /v1/statics/:name", List.of("from", "header", "facts_file", "handover"),
+          "PUT /v1/schema", List.of("handover"),
           "POST /v1/programs/:name/resume", List.of("quotas"));
 
   /** Only a name is repeated in the reply, since anything else may be a fact's value. */

@@ -14,6 +14,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Handover;
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.QuestionName;
@@ -643,7 +644,10 @@ final class Cutover {
               }
             }
           }
-          if (!failures.isEmpty() && mayBeLater) {
+          if (IntStream.range(0, verdicts.size())
+              .anyMatch(i -> suffersFromALaggard(subjects.get(i), verdicts.get(i).verdict))) {
+            finish(new ReplaceOutcome.Unsure());
+          } else if (!failures.isEmpty() && mayBeLater) {
             followsWitnesses = true;
             retry();
           } else if (!failures.isEmpty()) {
@@ -654,6 +658,19 @@ final class Cutover {
             then.accept(schedules);
           }
         });
+  }
+
+  /**
+   * A node that is still copying answers may be so far behind that no facts are left to evaluate
+   * the program from there. That passes, so it must not have the program refused or suspended.
+   */
+  private boolean suffersFromALaggard(Revision.Subject subject, RunPlanner.Verdict verdict) {
+    long gone = MissingFacts.firstKept(fleet, subject.program());
+    return subject.covered() < gone
+        && gone <= subject.furthest()
+        && (!(verdict instanceof RunPlanner.Draft(Deployment draft, _))
+            || draft.versionRuns().stream()
+                .anyMatch(run -> run.id() == Deployment.NO_ID && run.isStranded()));
   }
 
   /**

@@ -493,7 +493,11 @@ record NewRuns(
       if (stranding == Stranding.NEVER) {
         throw new Refused(
             "%s, which reads the facts from %s on, but those %s%s"
-                .formatted(subject, timeText(since), missing.describe(), wayOut));
+                .formatted(
+                    subject,
+                    timeText(since),
+                    missing.describe(),
+                    wayOut.isEmpty() ? howToDoWithout(since) : wayOut));
       }
       since = Deployment.STRANDED;
     } else if (PurgedRead.of(fleet, compiled.lookBack().firstRead()).orElse(null)
@@ -529,6 +533,12 @@ record NewRuns(
         program.author(),
         0,
         options);
+  }
+
+  private String howToDoWithout(long since) {
+    return readsAll(since)
+        ? ". Give it rules that look back less, or deploy it again with a `since`"
+        : ". Give the change a later time, whose look-back is kept";
   }
 
   private Source sourceOf(ProgramVersion version) {

@@ -145,7 +145,13 @@ public record NewSource(
       return new RunPlanner.Failure(reason);
     }
     if (makesNoVersion(subject, next, fleet, planner)) {
-      return withNewText(program, fleet);
+      long scheduled = program.sourceInForceFrom();
+      long now = Math.max(subject.furthest(), program.requestedStart().start());
+      return at.isPresent() && now < scheduled && scheduled < time
+          ? new RunPlanner.Failure(
+              "these rules are to begin at %d already. To put them off, restore the version in force, and then make this call again"
+                  .formatted(scheduled))
+          : withNewText(program, fleet);
     }
     if (planner.repeatsExpiredAnswers(program, next, subject.expiredThrough()).orElse(null)
         instanceof RunPlanner.Failure failure) {

@@ -158,18 +158,23 @@ public record NewTable(
       if (hasStopped) {
         return warned(draft, "is suspended, and can no longer be resumed", whole);
       }
-      if (!handover || (draft.program().isStranded() && maySuspendUnasked(draft.program()))) {
+      if (!handover
+          || (draft.program().isStranded() && maySuspendUnasked(draft.program(), fleet))) {
         return warned(draft, "is suspended", whole);
       }
     }
     return whole;
   }
 
-  /** A bounded look-back leaves the missing facts behind in time, so a later table would do. */
-  private static boolean maySuspendUnasked(Deployment run) {
+  /**
+   * A look-back that is shorter than the retention leaves the missing facts behind in time, so a
+   * later table would do. Any other would bar every table.
+   */
+  private static boolean maySuspendUnasked(Deployment run, Fleet fleet) {
+    long first = run.options().lookBack().orElseThrow().earliest();
     return run.priority() != Priority.CRITICAL
-        && run.options().lookBack().orElseThrow().earliest()
-            <= Math.max(0, run.requestedStart().firstFact());
+        && (first <= Math.max(0, run.requestedStart().firstFact())
+            || run.startPoint().start() - first >= fleet.retention().keptMillis());
   }
 
   private static RunPlanner.Draft warned(

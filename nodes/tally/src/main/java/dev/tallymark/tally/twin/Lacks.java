@@ -2,8 +2,12 @@ package dev.tallymark.tally.twin;
 
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.WrittenOffSites;
+import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Suspended;
+import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.copy.Holdings;
 import dev.tallymark.tally.exchange.Inbox;
 import dev.tallymark.tally.exchange.TrimmedParts;
@@ -153,8 +157,30 @@ public final class Lacks {
             List.of(run.id()),
             "no node has a copy, and it was built from facts of %s that are written off. Unless it goes on by itself beyond them, add it again with a `since`"
                 .formatted(String.join(" and ", sites)));
+      } else {
+        suspendIfItMissed(run, lost);
       }
     }
+  }
+
+  /** A change that was made while a site was silent waits for facts that will never come (I8). */
+  private void suspendIfItMissed(Deployment run, WrittenOffSites lost) {
+    List<String> sites =
+        lost.missedBy(
+            run,
+            depot -> latestClose(frontier.sealed(depot, run.id())),
+            depot -> latestClose(frontier.coverage(depot).usual()));
+    if (!sites.isEmpty() && !QuestionName.isQuestion(run.name())) {
+      evaluations.suspend(
+          run.id(),
+          "it was changed while %s was silent, and lacks the facts of that site, which is written off. Replace it with `handover=false` and a `start` whose look-back is beyond them, or add it again with a `since`"
+              .formatted(String.join(" and ", sites)));
+      changed.run();
+    }
+  }
+
+  private static long latestClose(Reach reach) {
+    return reach.marks().stream().mapToLong(Mark::through).max().orElse(Time.NEVER);
   }
 
   private boolean isFedByShards(long program) {

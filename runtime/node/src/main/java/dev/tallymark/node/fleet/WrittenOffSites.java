@@ -3,9 +3,11 @@ package dev.tallymark.node.fleet;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Need;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 
 /** The sites of one version of the catalog that are written off, or about to be. */
 public record WrittenOffSites(List<Site> sites, List<PlacedShard> shards) {
@@ -54,6 +56,31 @@ public record WrittenOffSites(List<Site> sites, List<PlacedShard> shards) {
         .filter(site -> run.since() <= writeOffOf(site).latestFactFor(run.origin(), site.status()))
         .map(Site::depot)
         .toList();
+  }
+
+  /**
+   * The sites whose facts this run reads, and that were lost before it had as much of them as the
+   * run that it follows. It began while they were silent.
+   *
+   * @param sealed by depot, the latest close that the run has been sealed
+   * @param usual the same for the rest of its lane
+   */
+  public List<String> missedBy(
+      Deployment run, ToLongFunction<String> sealed, ToLongFunction<String> usual) {
+    long begins = run.isCatchUp() ? run.startPoint().scope().until() : run.startPoint().start();
+    var missed = new ArrayList<String>();
+    for (Site site : sites) {
+      WriteOff lost = writeOffOf(site);
+      long ofLane = usual.applyAsLong(site.depot());
+      long heard = ofLane == Time.NEVER ? lost.lostThroughFor(run.origin()) : ofLane;
+      if (run.id() != run.origin()
+          && run.origin() <= lost.lastProgram()
+          && run.since() <= lost.latestFactFor(run.origin(), site.status())
+          && sealed.applyAsLong(site.depot()) < Math.min(heard, Math.max(begins, Time.NEVER + 1))) {
+        missed.add(site.depot());
+      }
+    }
+    return missed;
   }
 
   /** The sites from which the need asks more than the program had been sealed. */

@@ -158,7 +158,9 @@ class ReplaceIT {
     try (var cluster = Cluster.up(temp, "--depots", 1, "--tallies", 1, "--clock", "manual")) {
       Node tally = cluster.node("t0").as(cluster.adminToken());
       tally.insist("PUT", "/v1/programs/scans", count).is(201);
-      assertThat(tally.insist("PUT", "/v1/schema", grown).is(200).json().get("warnings").toString())
+      tally.insist("PUT", "/v1/schema", grown).is(422);
+      String accepting = "/v1/schema?handover=false";
+      assertThat(tally.insist("PUT", accepting, grown).is(200).json().get("warnings").toString())
           .as("a new version would have another lateness too, so it keeps its schema")
           .contains("`scans` counts rows once");
       Path table = Files.writeString(temp.resolve("region.facts"), "d000\tsouth\t7\n");
