@@ -1,11 +1,15 @@
 package dev.tallymark.simulator;
 
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.engine.Values;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A runaway is saved before it has used its quota. */
@@ -70,6 +74,41 @@ class SavedRunawayTest {
       fleet.world.run(1_000);
     }
     return seconds;
+  }
+
+  /** Each waiting row becomes two dozen, which is less than it has earned. */
+  @Test
+  void norDoesItTakeAwayWhatASoundProgramHasEarned() {
+    var fleet = new ScriptedFleet(1, 1, 1, Quotas.DEFAULT, _ -> 24L << 20);
+    fleet.tally("t0").disk().setScratchCapacity(1L << 30);
+    restart(fleet);
+    Deployment sound =
+        fleet.deploy(
+            "sound",
+            """
+            .decl leg(at: time)
+            leg(u) :- scan{parcel: p, at: t}, scan{parcel: p, at: u}, t <= u, u <= t + 1m.
+            .decl lone(at: time)
+            lone(u) :- leg(u), !{ customs{at: v}, u < v, v <= u + 1h }.
+            .decl reminder(at: time, due: time) .output reminder
+            reminder(u, w) :- lone(u), w = range(u + 2h, u + 26h, 1h),
+                              !{ customs{at: v}, u < v, v <= w }.
+            """);
+    List<byte[]> scans =
+        LongStream.range(1, 20_000)
+            .mapToObj(at -> Values.encode(List.of("P" + at, "d000", at, "r", "arrive", 0L, "x")))
+            .toList();
+    fleet.member("d000-a").call(node -> node.append(0, scans, false, _ -> {}));
+    fleet.settle();
+    fleet.close(HOUR / 2, "d000");
+    fleet.world.run(40_000);
+    restart(fleet);
+    fleet.world.run(70_000);
+    fleet.close(3 * HOUR / 2, "d000");
+    fleet.world.run(30_000);
+
+    assertThat(fleet.tally("t0").node().suspended(sound)).isEmpty();
+    assertThat(fleet.progressOf("t0", sound)).isEqualTo(3 * HOUR / 2);
   }
 
   /** On two shards it sends itself each tick, and those tuples must not pass for input. */

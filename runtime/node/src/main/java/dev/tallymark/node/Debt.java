@@ -22,9 +22,9 @@ final class Debt {
     owed += amount;
   }
 
-  /** A program that owed nothing keeps its savings. */
-  void resumeWith(long arrears) {
-    owed = arrears > 0 ? arrears : owed;
+  /** A program that owed nothing keeps the greater savings. */
+  void resumeWith(long saved) {
+    owed = saved > 0 ? saved : Math.min(owed, saved);
   }
 
   void earn(long inputs) {

@@ -46,7 +46,7 @@ public final class RunawayGuard {
   private static final long OUTPUT_PER_MILLI = 64;
   private static final long STATE_PER_INPUT = 512;
 
-  /** A restored program's size is all that is explained, and one close may more than double it. */
+  /** One close may turn each waiting row into several. */
   private static final long SPILL_PER_EXPLAINED = 4;
 
   private static final long LEAST_SWELLING_BYTES = 8 << 20;
@@ -227,20 +227,23 @@ public final class RunawayGuard {
   }
 
   /** To be saved with the program. */
-  public synchronized Arrears arrears() {
-    return resting
-        ? Arrears.NONE
-        : new Arrears(
-            Math.max(0, workDebt.owed()),
-            Math.max(0, outputDebt.owed()),
-            swollen ? explainedBytes : Long.MAX_VALUE);
+  public synchronized Balance balance() {
+    return new Balance(!resting, workDebt.owed(), outputDebt.owed(), explainedBytes, foundInputs);
   }
 
-  /** After {@link #restored}. */
-  public void resumeWith(Arrears arrears) {
-    workDebt.resumeWith(arrears.work());
-    outputDebt.resumeWith(arrears.output());
-    explainedBytes = Math.min(explainedBytes, arrears.explainedBytes());
+  /** After {@link #restored} and {@link #waitsWith}. Older checkpoints have no balance. */
+  public void resumeWith(Optional<Balance> saved) {
+    if (!(saved.orElse(null) instanceof Balance balance)) {
+      explainedBytes = Math.max(explainedBytes, pendingCandidates * STATE_PER_INPUT);
+      return;
+    }
+    explainedBytes = balance.explainedBytes();
+    foundInputs = balance.foundInputs();
+    if (balance.isAtWork()) {
+      stir();
+      workDebt.resumeWith(balance.workOwed());
+      outputDebt.resumeWith(balance.outputOwed());
+    }
   }
 
   /** It starts from a checkpoint, with the savings that so much state allows. */

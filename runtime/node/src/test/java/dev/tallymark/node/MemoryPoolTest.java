@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.Quotas;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -210,9 +211,20 @@ class MemoryPoolTest {
   void aProgramThatWasSavedInDebtIsRestoredInDebt() {
     RunawayGuard guard = guard();
     guard.restored(MIB);
-    guard.resumeWith(new Arrears(1_000, 2_000, Long.MAX_VALUE));
+    guard.resumeWith(Optional.of(new Balance(true, 1_000, 2_000, MIB, 7)));
     guard.fed(0);
-    assertThat(guard.arrears()).isEqualTo(new Arrears(1_000, 2_000, Long.MAX_VALUE));
+    assertThat(guard.balance()).isEqualTo(new Balance(true, 1_000, 2_000, MIB, 7));
+  }
+
+  @Test
+  void andOneThatWasSavedInABurstKeepsWhatThatEarned() {
+    RunawayGuard before = guard();
+    before.fed(1_000_000);
+    RunawayGuard after = guard();
+    after.restored(MIB);
+    after.resumeWith(Optional.of(before.balance()));
+    after.fed(0);
+    assertThat(after.balance()).isEqualTo(before.balance());
   }
 
   private static RunawayGuard honest(MemoryPool pool, long mebibytes) {

@@ -1,7 +1,7 @@
 package dev.tallymark.tally.checkpoint;
 
 import dev.tallymark.engine.Engine;
-import dev.tallymark.node.Arrears;
+import dev.tallymark.node.Balance;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.TaggedFields;
@@ -14,6 +14,7 @@ import java.io.PushbackInputStream;
 import java.io.SequenceInputStream;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -25,13 +26,13 @@ public final class StageLayers {
   public static final StageLayers NONE = new StageLayers(List.of());
 
   /** A section of a checkpoint, and what an engine is restored from. */
-  public record Section(StageLayers layers, InputStream contents, Arrears arrears) {}
+  public record Section(StageLayers layers, InputStream contents, Optional<Balance> balance) {}
 
   /** Up to version 5 of the store a section was the saved engine itself, which never begins so. */
   private static final int MARKER = 'L';
 
   private static final int LAYERS_TAG = 1;
-  private static final int ARREARS_TAG = 2;
+  private static final int BALANCE_TAG = 3;
 
   /** The oldest is the first. */
   private final List<SavedLayer> layers;
@@ -45,7 +46,7 @@ public final class StageLayers {
     int first = in.read();
     if (first != MARKER) {
       in.unread(first);
-      return new Section(NONE, in, Arrears.NONE);
+      return new Section(NONE, in, Optional.empty());
     }
     TaggedFields fields = TaggedFields.read(new In(in.readAllBytes()));
     var saved =
@@ -53,17 +54,15 @@ public final class StageLayers {
             fields
                 .get(LAYERS_TAG, field -> field.list(SavedLayer::read))
                 .orElseThrow(() -> new In.Malformed("a saved engine has no layers")));
-    return new Section(
-        saved, saved.open(folder), fields.get(ARREARS_TAG, Arrears::read).orElse(Arrears.NONE));
+    return new Section(saved, saved.open(folder), fields.get(BALANCE_TAG, Balance::read));
   }
 
-  /** {@code arrears} are those of the engine's program. */
-  public void write(OutputStream section, Arrears arrears) throws IOException {
+  /** {@code balance} is that of the engine's program. */
+  public void write(OutputStream section, Balance balance) throws IOException {
     var out = new Out().octet(MARKER);
     TaggedFields fields =
         new TaggedFields().put(LAYERS_TAG, layers, (all, o) -> o.list(all, SavedLayer::write));
-    (arrears.equals(Arrears.NONE) ? fields : fields.put(ARREARS_TAG, arrears, Arrears::write))
-        .write(out);
+    fields.put(BALANCE_TAG, balance, Balance::write).write(out);
     section.write(out.toBytes());
   }
 

@@ -9,7 +9,7 @@ import dev.tallymark.engine.Engines;
 import dev.tallymark.engine.Pages;
 import dev.tallymark.engine.Runaway;
 import dev.tallymark.engine.arrange.ArrangedEngine;
-import dev.tallymark.node.Arrears;
+import dev.tallymark.node.Balance;
 import dev.tallymark.node.RunawayGuard;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Planned;
@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -76,7 +77,7 @@ final class Evaluation implements InputOwner {
   private final TreeMap<Integer, TallyStage> stages = new TreeMap<>();
 
   private final PackedAnswers packedAnswers;
-  private final Arrears arrears;
+  private final Optional<Balance> savedBalance;
   private final Set<String> fromTicksAlone;
   private final ReadWindow readWindow = new ReadWindow();
   private final List<SavedStage> unread = new ArrayList<>(0);
@@ -134,7 +135,7 @@ final class Evaluation implements InputOwner {
     oldTicks = new TicksFrom1970(planned);
     packedAnswers = new PackedAnswers(guard.pages());
     boolean restoring = !saved.isEmpty();
-    arrears = restoring ? saved.getFirst().arrears() : Arrears.NONE;
+    savedBalance = restoring ? saved.getFirst().balance() : Optional.empty();
     endSave(saved.stream().map(StageLayers.Section::layers).toList());
     for (int number = 1; number < planned.plan().stages().size(); number++) {
       int stage = number;
@@ -195,10 +196,10 @@ final class Evaluation implements InputOwner {
   void resume(List<Engine> engines) {
     engines.forEach(engine -> unread.removeFirst().add.accept(engine));
     guard.restored(ownBytes());
-    guard.resumeWith(arrears);
     // It may have been saved beyond its quota, while it waited for a depot.
     guard.setDelayed(true);
     guard.waitsWith(pendingCandidates() + engines.stream().mapToLong(Engine::unjoinedRows).sum());
+    guard.resumeWith(savedBalance);
   }
 
   /** Its memory is about to count as free, though a checkpoint or a cohort may still name it. */

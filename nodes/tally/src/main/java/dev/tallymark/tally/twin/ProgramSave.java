@@ -1,7 +1,7 @@
 package dev.tallymark.tally.twin;
 
 import dev.tallymark.language.core.Relation;
-import dev.tallymark.node.Arrears;
+import dev.tallymark.node.Balance;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.storage.FileStore;
 import dev.tallymark.storage.StoredFile;
@@ -25,7 +25,7 @@ final class ProgramSave {
   private final Evaluation evaluation;
   private final FileStore folder;
   private final long stateBytes;
-  private final Arrears arrears;
+  private final Balance balance;
   private final List<StageLayers> last;
   private final List<StageLayers> written = new ArrayList<>();
   private @Nullable LayerSave open;
@@ -38,7 +38,7 @@ final class ProgramSave {
     this.evaluation = evaluation;
     this.folder = folder;
     stateBytes = evaluation.weighedBytes();
-    arrears = evaluation.guard().arrears();
+    balance = evaluation.guard().balance();
     last = evaluation.lastSave();
     if (evaluation.isAsLastSaved()) {
       written.addAll(last);
@@ -66,8 +66,8 @@ final class ProgramSave {
     return stateBytes;
   }
 
-  Arrears arrears() {
-    return arrears;
+  Balance balance() {
+    return balance;
   }
 
   Deployment program() {

@@ -201,7 +201,7 @@ final class ProgramSaves {
     saved.add(save.program());
     savedStateBytes += save.stateBytes();
     for (StageLayers stage : save.written()) {
-      draft.add(section -> stage.write(section, save.arrears()));
+      draft.add(section -> stage.write(section, save.balance()));
       stage.files().forEach(files::add);
       savedBytes += stage.bytes();
     }
