@@ -19,7 +19,15 @@ import java.util.Set;
  * A negation whose body holds for no fact. So it only waits, and no depot sends anything for it.
  */
 public final class BareWait {
+  /** The start of its variables' names. Renaming a variable only adds to its end. */
+  private static final String AWAITED = "bare wait ";
+
   private BareWait() {}
+
+  /** Whether the atom is that of such a negation. */
+  public static boolean has(Literal.Atom atom) {
+    return Variables.of(atom).stream().anyMatch(one -> one.name().startsWith(AWAITED));
+  }
 
   /**
    * The rule with a wait through a time, for the same depots' closes of a stream that it waits for
@@ -30,7 +38,7 @@ public final class BareWait {
         .filter(Wait.Close.class::isInstance)
         .map(Wait.Close.class::cast)
         .min(Comparator.comparing(close -> program.relation(close.stream()).isReference()))
-        .map(close -> noFactAt(time, close, program, "awaited " + rule.body().size(), rule.span()))
+        .map(close -> noFactAt(time, close, program, AWAITED + rule.body().size(), rule.span()))
         .map(
             wait -> new Rule(rule.head(), Literals.concat(rule.body(), List.of(wait)), rule.span()))
         .orElse(rule);

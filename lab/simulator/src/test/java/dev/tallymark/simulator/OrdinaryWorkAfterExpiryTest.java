@@ -179,6 +179,29 @@ class OrdinaryWorkAfterExpiryTest {
   }
 
   @Test
+  void aStateUnderALatenessGoesOnUpToAnEditOfTomorrow() {
+    String open =
+        """
+        .state o(parcel: symbol, since: time) .output o .late scan 3h
+        +o(p, t) @ t :- scan{parcel: p, at: t}.
+        -o(p, t) @ t + 10h :- scan{parcel: p, at: t}.
+        """;
+    fleet.offer("open", open, StartPoint.at(HOUR), LocalWork.AT_DEPOTS);
+    expire();
+
+    assertThat(ann.replace(ann.now("open"), open.replace("10h", "11h"), 17 * DAY))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    fleet.send("scan", "P", "d000", 16 * DAY, "damaged", 0L);
+    fleet.nodes.world.setWallMillis(20 * DAY);
+    fleet.close(19 * DAY, "d000", "d001", OfficeFleet.OFFICE);
+    assertThat(fleet.rows(ann.now("open")))
+        .filteredOn(row -> row.contains("P"))
+        .containsExactly(
+            List.of("P", 16 * DAY, 16 * DAY, "insert"),
+            List.of("P", 16 * DAY, 16 * DAY + 10 * HOUR, "delete"));
+  }
+
+  @Test
   void aCountOfAStateWhoseTuplesAllEndIsDeployed() {
     expire();
     String backlog =

@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.analyzer.BareWait;
 import dev.tallymark.analyzer.ir.Dependencies;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.lookback.RequestedRows.Request;
@@ -189,7 +190,9 @@ final class LookBackAnalysis {
     }
     long from = Math.max(request.bounds().get(clock), request.onlyNew() ? start + 1 : Time.NEVER);
     inputAtoms.merge(atom, from, Math::min);
-    inputs.merge(relation, from, Math::min);
+    if (!BareWait.has(atom)) {
+      inputs.merge(relation, from, Math::min);
+    }
   }
 
   private void request(String relation, Request request, boolean recursive) {
