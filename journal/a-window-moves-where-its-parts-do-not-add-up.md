@@ -21,6 +21,6 @@ These are steps on about 60,000 facts in 30 hours, a tenth of them with one parc
 | `percentile(95)` by parcel; by depot, `eval` | not run | 0.86, ×0.9; 0.94, ×0.8 |
 
 **Its limit.** The windows of one aggregate take at most 32 MiB, which is about 150,000 different symbols or 350,000 numbers. A larger one is read row by row, as before.
-With no limit, a percentile over a day for each ten minutes, which needs 32 KiB, could have outgrown its quota.
+With no limit, a percentile over a day for each ten minutes, which needs 32 KiB, could have outgrown its quota. That limit now yields to windows that crawl.
 
-**`top` is still quadratic.** Its cutoff could move in the same way, but the join for the values above that reads the whole window.
+A `top`'s cutoff now moves in the same way, and [the join for its values skips blocks of time](a-join-on-a-value-skips-blocks-of-time.md).

@@ -28,4 +28,17 @@ Five recipes grow by 5 to 8 between two particular sizes, and then level off: wh
 
 A negation over a window is compiled twice, unless any row of its key is a witness. An ordinary key pays one test for it. A join that only asks for a match may keep one more index.
 
-**Still open.** A `top` over the window that ends at each scan, and two forms in the known issues, take work for each pair. The row's other part, an edit of a large state on a node's first thread, was not touched here.
+## Four more forms
+
+The known issues listed these. The steps are for each fact, with 3,200 scans of one parcel in 30 hours, on the shards unless it says otherwise.
+
+| form | cause | fix | steps before, and after |
+| --- | --- | --- | ---: |
+| a `top` over the window up to each scan. So was a `max` with witnesses, which nobody had noticed | The cutoff read the whole window, and so did the join for the rows that reach it | [The cutoff moves, and the join skips blocks](../a-join-on-a-value-skips-blocks-of-time.md) | 5,678 and 208; 2,390 and 236 |
+| a `min` with witnesses, as the gap `u - t`, at one depot, or in `eval` | The rewrite into "none is earlier" added a member, although the witness is one. The two were joined on a column that no bisection knew | `EarliestByNegation` takes the witness for the member | 10,159 and 447 |
+| a state that each scan replaces | Each scan was paired with all inserts since the last close, because their deletes come only at the close | `EarlierDelete`: a scan after an insert either deletes it or finds it deleted, so it is a witness at once | 801 and 398. At 16 times the scans, 419 |
+| `count distinct` and percentiles past 150,000 scans | The moving window had 32 MiB | A window that moves by under a 4,096th of itself may have more, until its lane is short of memory | |
+
+`ShapeCostsTest` allows each of the first three five times the steps for four times the scans, and `SlidingWindowTest.butNotIfItOnlyCrawls` has the last. `AnswersOfBusyKeysTest` checks the answers against a search of all pairs, with rows in any order.
+
+**Still open.** A delete that compares the tuple with the scan, as in `s != status`, has a witness only for one tuple at a time, so no bisection applies. A counter pairs its `!c(p, _) @ t` with all inserts since the last close. The row's other part, an edit of a large state on a node's first thread, was not touched here.

@@ -10,9 +10,12 @@ import dev.tallymark.language.core.Rule;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -58,6 +61,10 @@ public final class EarliestByNegation {
     var body = new ArrayList<Literal>();
     for (Literal literal : rule.body()) {
       if (literal instanceof Literal.Aggregate least && unsettled.contains(least)) {
+        if (valueOfAWitness(rule, least).orElse(null) instanceof Term value) {
+          body.add(noneBelow(least, value));
+          continue;
+        }
         body.addAll(oneMember(least));
         body.add(
             noneBelow(
@@ -70,6 +77,42 @@ public final class EarliestByNegation {
       }
     }
     return new Rule(rule.head(), List.copyOf(body), rule.span());
+  }
+
+  /**
+   * A rule with witnesses has a member already, whose value it equates with the result. A second
+   * would be joined with it on that value, and the engine could then skip no pairs.
+   */
+  private static Optional<Term> valueOfAWitness(Rule rule, Literal.Aggregate least) {
+    var copies = new HashMap<Variable, Term>();
+    for (Literal own : least.body()) {
+      for (Literal other : rule.body()) {
+        if (own.span().equals(other.span()) && own.getClass() == other.getClass()) {
+          pair(List.copyOf(Variables.of(own)), List.copyOf(Variables.of(other)), copies);
+        }
+      }
+    }
+    copies.keySet().removeAll(least.outer());
+    Substitution copy = Substitution.of(copies);
+    Term value = copy.apply(least.target().orElseThrow());
+    boolean isEquated =
+        rule.body().stream()
+            .anyMatch(
+                one ->
+                    one instanceof Literal.Comparison(var operator, Term left, Term right, _)
+                        && operator == Literal.Operator.EQUAL
+                        && left.equals(value)
+                        && right.equals(least.result()));
+    List<Literal> member = copy.body(least.body());
+    return Optional.of(value)
+        .filter(_ -> isEquated && rule.body().containsAll(member))
+        .filter(_ -> !Variables.of(member).contains(least.result()));
+  }
+
+  private static void pair(List<Variable> own, List<Variable> others, Map<Variable, Term> copies) {
+    for (int i = 0; own.size() == others.size() && i < own.size(); i++) {
+      copies.putIfAbsent(own.get(i), others.get(i));
+    }
   }
 
   private static List<Literal> oneMember(Literal.Aggregate least) {

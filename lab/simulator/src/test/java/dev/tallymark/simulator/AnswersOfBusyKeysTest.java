@@ -11,10 +11,15 @@ import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Deployment;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The searches that leave out most rows of a busy key, against a search of all pairs. */
@@ -50,6 +55,90 @@ class AnswersOfBusyKeysTest {
     check(
         "!{ scan{parcel: p, at: u}, t - 1h <= u, u < t, !{ scan{parcel: p, at: u, kind: k}, k > 0 } }",
         one -> !any(one, (t, u) -> u.kind == 0 && t - HOUR <= u.at && u.at < t));
+  }
+
+  @Test
+  void theBestValuesOfAWindowAndTheirWitnesses() {
+    String window = "{ scan{parcel: p, depot: d, at: u, kind: k, about: a}, t - 2h < u, u <= t }";
+    checkRows(
+        "scan{parcel: p, depot: d, at: t}, n = top(3) k : " + window,
+        one -> best(one, 3, u -> u.kind).stream());
+    checkRows(
+        "scan{parcel: p, depot: d, at: t}, _ = bottom(20) a - u : %s, n = k".formatted(window),
+        one -> witnesses(one, 20, u -> u.at - u.about));
+    checkRows(
+        "scan{parcel: p, depot: d, at: t}, _ = min a : %s, n = k".formatted(window),
+        one -> witnesses(one, 1, u -> -u.about));
+  }
+
+  /** The join meets the hour's later calls when it has summed up the blocks of the first. */
+  @Test
+  void aJoinOnAValueFindsRowsThatComeInAnyOrder() {
+    checkRows(
+        "scan{parcel: p, depot: d, at: t, kind: k}, n = u - t, j = k + 90,"
+            + " scan{parcel: p, depot: d, at: u, kind: m}, t - 2h < u, u <= t + 1h, m >= j",
+        one ->
+            scans.stream()
+                .filter(u -> u.parcel.equals(one.parcel) && u.kind >= one.kind + 90)
+                .filter(u -> one.at - 2 * HOUR < u.at && u.at <= one.at + HOUR)
+                .map(u -> u.at - one.at));
+  }
+
+  @Test
+  void aStateThatSomeScansReplace() {
+    checkRows(
+        """
+        scan{parcel: p, at: t}, on(p, n) @ t.
+        .state on(parcel: symbol, at: number)
+        +on(p, t) @ t :- scan{parcel: p, at: t}.
+        -on(p, n) @ t :- scan{parcel: p, at: t, kind: k}, k < 30, on(p, n) @ t
+        """,
+        one -> {
+          List<Scan> before =
+              scans.stream().filter(u -> u.parcel.equals(one.parcel) && u.at < one.at).toList();
+          long cleared =
+              before.stream().filter(u -> u.kind < 30).mapToLong(Scan::at).max().orElse(0);
+          return before.stream().map(Scan::at).filter(at -> at >= cleared);
+        });
+  }
+
+  private Stream<Scan> windowOf(Scan last) {
+    return scans.stream()
+        .filter(u -> u.parcel.equals(last.parcel) && last.at - 2 * HOUR < u.at && u.at <= last.at);
+  }
+
+  private List<Long> best(Scan last, int places, Function<Scan, Long> value) {
+    return windowOf(last)
+        .map(value)
+        .distinct()
+        .sorted(Comparator.reverseOrder())
+        .limit(places)
+        .toList();
+  }
+
+  private Stream<Long> witnesses(Scan last, int places, Function<Scan, Long> value) {
+    List<Long> best = best(last, places, value);
+    return windowOf(last).filter(u -> best.contains(value.apply(u))).map(Scan::kind);
+  }
+
+  private void checkRows(String body, Function<Scan, Stream<Long>> model) {
+    checkRows(body, LocalWork.ALL_ON_SHARDS, model);
+    checkRows(body, LocalWork.AT_DEPOTS, model);
+  }
+
+  private void checkRows(String body, LocalWork where, Function<Scan, Stream<Long>> model) {
+    var fleet =
+        new OfficeFleet(Language.schema(new Source("schema", SCHEMA)).orElseThrow(), 1, 1, 1, 1);
+    String rules = ".decl o(parcel: symbol, at: time, n: number) .output o o(p, t, n) :- %s.";
+    Deployment program = fleet.deploy("o", rules.formatted(body), StartPoint.BEGINNING, where);
+    play(fleet, new SplittableRandom(body.hashCode()));
+
+    Set<List<Object>> expected =
+        scans.stream()
+            .flatMap(one -> model.apply(one).map(n -> List.<Object>of(one.parcel, one.at, n)))
+            .collect(Collectors.toSet());
+    assertThat(expected).hasSizeGreaterThan(scans.size() / 2);
+    assertThat(Set.copyOf(fleet.rows(program)).equals(expected)).as(body).isTrue();
   }
 
   private boolean any(Scan scan, BiPredicate<Long, Scan> matches) {

@@ -1,6 +1,7 @@
 package dev.tallymark.engine;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,12 @@ public interface RowSource {
 
   /** Rises whenever rows may have come or gone. */
   long changes();
+
+  /**
+   * Each call of the result gives a clock that no row is before which has come since the last call.
+   * It is the greatest {@code long} if none has.
+   */
+  LongSupplier watch();
 
   /** No row has an earlier clock. */
   long leastClock();

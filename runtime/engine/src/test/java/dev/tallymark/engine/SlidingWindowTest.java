@@ -96,6 +96,23 @@ class SlidingWindowTest {
             List.of(299_990L, 299_991L), List.of(299_995L, 299_996L), List.of(300_005L, 300_000L));
   }
 
+  @Test
+  void butNotIfItOnlyCrawls() {
+    var rig =
+        new Rig(
+            """
+            .decl out(at: time, parcels: number) .output out
+            out(t, n) :- scan{parcel: "asks", at: t},
+              n = count distinct p : { scan{parcel: p, depot: "d1", at: u}, t - 250s < u, u <= t }.
+            """);
+    LongStream.range(0, 251_000).forEach(at -> rig.scan("P" + at, "d1", at));
+    LongStream.range(250_000, 251_000).forEach(at -> rig.scan("asks", "d0", at));
+    rig.close(400_000);
+
+    assertThat(rig.engine.run(20_000_000)).as("far fewer steps than pairs").isTrue();
+    assertThat(rig.answers()).hasSize(1_000).allMatch(row -> row.getLast().equals(250_000L));
+  }
+
   private static void check(long seed) throws IOException {
     var random = new Random(seed);
     long before = 300 + random.nextInt(3_000);

@@ -84,10 +84,12 @@ public final class ProjectInputs {
       if (literal instanceof Atom atom && wanted.test(atom.relation())) {
         var schedule = new Schedule(rest);
         List<Literal> group = gather(atom, schedule, used);
+        rest = schedule.rest().stream().map(other -> byItsName(other, group)).toList();
         Set<Variable> outside = Variables.of(projected);
         outside.addAll(used);
-        projected.add(projection(group, schedule.live(outside), span));
-        rest = schedule.rest();
+        outside.addAll(Variables.of(rest));
+        List<Variable> row = schedule.bound().stream().filter(outside::contains).toList();
+        projected.add(projection(group, row, span));
       }
     }
     for (Literal literal : rest) {
@@ -95,6 +97,26 @@ public final class ProjectInputs {
           literal instanceof Literal.Point point ? project(point, wanted, span) : literal);
     }
     return List.copyOf(projected);
+  }
+
+  /**
+   * A {@code top} both names its value and tests it against the cutoff. If the test computed it
+   * again, the engine could not tell that rows with one value give one result.
+   */
+  private static Literal byItsName(Literal literal, List<Literal> group) {
+    if (literal
+        instanceof Literal.Comparison(var test, Term.Call value, Variable cutoff, var span)) {
+      for (Literal other : group) {
+        if (other instanceof Literal.Comparison(var operator, Variable name, var term, var at)
+            && operator == Literal.Operator.EQUAL
+            && term.equals(value)
+            && at.equals(span)
+            && !span.equals(Span.NOWHERE)) {
+          return new Literal.Comparison(test, name, cutoff, span);
+        }
+      }
+    }
+    return literal;
   }
 
   /**

@@ -150,6 +150,54 @@ class ShapeCostsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n = top(3) x - u : { scan{parcel: k, at: u, due: x}, t - 9h < u, u <= t }, d = k",
+        "n = top(3) strlen(s) : { scan{parcel: k, at: u, status: s}, t - 9h < u, u <= t }, d = k",
+        "n = bottom(3) x : { scan{parcel: k, depot: d, at: u, due: x}, t - 9h < u, u <= t }",
+        "n = max x : { scan{parcel: k, depot: d, at: u, due: x}, t - 9h < u, u <= t }",
+        "n = min u - t : { scan{parcel: k, depot: d, at: u}, t < u, u <= t + 9h }, n > 1s",
+        "n = min u : { scan{parcel: k, depot: d, at: u}, t < u, u <= t + 9h }, n - t > 1s"
+      })
+  void theWitnessesOfASlidingWindow(String aggregate) throws IOException {
+    assertLinearInOneParcel(
+        600,
+        ".decl out(k: symbol, at: time, d: symbol, n: number) .output out\n"
+            + "out(k, t, d, n) :- scan{parcel: k, at: t}, %s.".formatted(aggregate));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ".output on",
+        ".decl out(p: symbol, at: time, u: time) .output out out(p, t, u) :- scan{parcel: p, at: t}, on(p, _, u) @ t."
+      })
+  void aStateThatEachScanReplaces(String reader) throws IOException {
+    assertLinearInOneParcel(
+        1_600,
+        """
+        .state on(p: symbol, d: symbol, since: time)
+        +on(p, d, t) @ t :- scan{parcel: p, depot: d, at: t}.
+        -on(p, d, u) @ t :- scan{parcel: p, at: t}, on(p, d, u) @ t.
+        """
+            + reader);
+  }
+
+  /** The work for each row rises until the key has outgrown the first tries of its searches. */
+  private static void assertLinearInOneParcel(int journeys, String program) throws IOException {
+    Schema schema = ShapeCosts.schemaOf(HOME.resolve("examples/cookbook"));
+    var subject =
+        new Subject(
+            new Source("program", program),
+            Workload.of(schema, Cookbook.traffic(journeys, ShapeCosts.HOURS, 1)),
+            Workload.of(schema, Cookbook.traffic(4 * journeys, ShapeCosts.HOURS, 1)));
+    for (Way way : WAYS) {
+      Growth growth = subject.growth(way);
+      assertThat(growth.large().steps()).as("%s", way).isLessThan(5 * growth.small().steps());
+    }
+  }
+
   @Test
   void aSlidingThreshold() throws IOException {
     String rule =

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -334,6 +335,34 @@ final class ArrangedTable implements RowSource {
   @Override
   public long changes() {
     return changesElsewhere + arrangement.head() + arrangement.droppedRows();
+  }
+
+  @Override
+  public LongSupplier watch() {
+    return new LongSupplier() {
+      private long serial = -1;
+      private long seen;
+
+      @Override
+      public long getAsLong() {
+        long least = serial == arrangement.serial() ? earliestFrom(seen) : Long.MIN_VALUE;
+        serial = arrangement.serial();
+        seen = arrangement.head();
+        return least;
+      }
+    };
+  }
+
+  private long earliestFrom(long position) {
+    long least = Long.MAX_VALUE;
+    for (long at = Math.max(position, arrangement.tail());
+        at < arrangement.head();
+        at = arrangement.segmentEnd(at)) {
+      if (arrangement.rowOf(at) < arrangement.segmentAt(at).size()) {
+        least = Math.min(least, arrangement.earliestFrom(at));
+      }
+    }
+    return least;
   }
 
   @Override

@@ -1,8 +1,10 @@
 package dev.tallymark.engine.query;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Type;
 import it.unimi.dsi.fastutil.longs.Long2IntAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -71,6 +73,60 @@ sealed interface MemberBag {
     @Override
     public long bytes() {
       return bytes;
+    }
+  }
+
+  /** Finds the last of the best few different values, as a {@link CutoffSearch} does. */
+  final class Cutoff implements MemberBag {
+    private static final int HELD_BYTES = 24;
+    private static final int VALUE_BYTES = 40;
+
+    private final long places;
+    private final Type type;
+    private final long turn;
+
+    /** How often each value occurs, with the best first. */
+    private final Long2IntAVLTreeMap members = new Long2IntAVLTreeMap();
+
+    private long count;
+
+    Cutoff(Literal.Aggregate aggregate) {
+      places = RankSearch.markOf(aggregate);
+      type = aggregate.target().orElseThrow().type();
+      turn = aggregate.fold() == Literal.Fold.TOP ? -1 : 0;
+    }
+
+    @Override
+    public Held add(long[] binding) {
+      long value = binding[binding.length - 1];
+      if (type == Type.FLOAT && Double.isNaN(Double.longBitsToDouble(value))) {
+        return () -> {};
+      }
+      long key = RankSearch.ordered(value, type) ^ turn;
+      change(key, 1);
+      return () -> change(key, -1);
+    }
+
+    private void change(long key, int by) {
+      count += by;
+      if (members.addTo(key, by) + by == 0) {
+        members.remove(key);
+      }
+    }
+
+    @Override
+    public OptionalLong result() {
+      if (members.isEmpty()) {
+        return OptionalLong.empty();
+      }
+      LongIterator keys = members.keySet().iterator();
+      keys.skip((int) Math.min(places, members.size()) - 1);
+      return OptionalLong.of(RankSearch.ordered(keys.nextLong() ^ turn, type));
+    }
+
+    @Override
+    public long bytes() {
+      return HELD_BYTES * count + (long) VALUE_BYTES * members.size();
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tallymark.engine.query;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the members of a busy key's last window, and moves that window to the next candidate's. It
  * reads only the members that enter, so candidates should come in order of time. It serves the
- * folds whose parts do not add up: a count of different values, and a percentile.
+ * folds whose parts do not add up: a count of different values, a percentile and a cutoff.
  */
 final class MovingFold implements WindowFold {
   /** A window that takes more makes its key busy. */
@@ -26,8 +27,19 @@ final class MovingFold implements WindowFold {
   private static final int KEY_BYTES = 400;
   private static final long LEAST_SWEPT_BYTES = 64 << 10;
 
-  /** A window that would take it beyond this is read row by row, in next to no memory. */
+  /**
+   * A window that would take it beyond this is read row by row, in next to no memory, unless the
+   * windows crawl.
+   */
   private static final long MOST_BYTES = 32 << 20;
+
+  /** A window crawls if it moves by less than this part of itself, as one for each scan does. */
+  private static final int CRAWLING_PART = 4_096;
+
+  private static final long LONGEST_WIDTH_MILLIS = Duration.ofDays(30).toMillis();
+
+  /** So many more windows must have crawled than not. */
+  private static final int CRAWLS_FOR_ROOM = 8;
 
   private record Member(long time, MemberBag.Held value) {}
 
@@ -44,6 +56,9 @@ final class MovingFold implements WindowFold {
     boolean isTooLarge;
     long counted;
 
+    /** The limit under which it was found too large. */
+    long outgrew;
+
     Window(ByteBuffer key) {
       keyBytes = KEY_BYTES + key.capacity();
     }
@@ -56,6 +71,7 @@ final class MovingFold implements WindowFold {
   private final Map<ByteBuffer, Window> busyKeys = new HashMap<>();
   private long bytes;
   private long bytesAtLastSweep;
+  private int crawls;
 
   // The window that is being moved, and the members that have entered at one of its ends.
   private @Nullable Window moving;
@@ -78,8 +94,14 @@ final class MovingFold implements WindowFold {
     }
     if (busyKeys.isEmpty()
         || !(busyKeys.get(place.keyIn(registers)) instanceof Window last)
-        || last.isTooLarge
         || !place.find(registers)) {
+      return false;
+    }
+    long width = Math.min(place.through() - place.from(), LONGEST_WIDTH_MILLIS);
+    boolean hasCrawled = Math.abs(place.through() - last.through) < width / CRAWLING_PART;
+    crawls = Math.clamp(crawls + (hasCrawled ? 1 : -1), 0, 2 * CRAWLS_FOR_ROOM);
+    last.isTooLarge &= mostBytes() <= last.outgrew;
+    if (last.isTooLarge) {
       return false;
     }
     if (place.through() < last.from || last.through < from()) {
@@ -121,6 +143,7 @@ final class MovingFold implements WindowFold {
         return false;
       } else if (window.isTooLarge) {
         hasGivenUp = true;
+        window.outgrew = mostBytes();
         empty(window);
         return true;
       }
@@ -140,6 +163,11 @@ final class MovingFold implements WindowFold {
   @Override
   public OptionalLong result() {
     return result;
+  }
+
+  /** Windows that crawl would be read thousands of times, so only the lane's memory limits them. */
+  private long mostBytes() {
+    return crawls >= CRAWLS_FOR_ROOM ? Long.MAX_VALUE : MOST_BYTES;
   }
 
   private long from() {
@@ -179,7 +207,7 @@ final class MovingFold implements WindowFold {
               machine.spend(1);
               weigh(window);
               window.isTooLarge =
-                  bytes > MOST_BYTES
+                  bytes > mostBytes()
                       || (bytes > LEAST_SWEPT_BYTES && machine.pages().isCrowdedBy(bytes));
               return !window.isTooLarge;
             });
@@ -222,13 +250,13 @@ final class MovingFold implements WindowFold {
 
   /** Drops the keys whose last windows lie before this one, and then, if need be, all. */
   private void sweepIfLarge() {
-    if (bytes < Math.max(LEAST_SWEPT_BYTES, Math.min(2 * bytesAtLastSweep, MOST_BYTES))) {
+    if (bytes < Math.max(LEAST_SWEPT_BYTES, Math.min(2 * bytesAtLastSweep, mostBytes()))) {
       return;
     }
     machine.spend(busyKeys.size() / Machine.WORDS_PER_FUEL);
     busyKeys.values().removeIf(one -> one.through < from());
     count(busyKeys.values().stream().mapToLong(one -> one.counted).sum() - bytes);
-    if (bytes >= MOST_BYTES || (bytes > LEAST_SWEPT_BYTES && machine.pages().isCrowdedBy(bytes))) {
+    if (bytes >= mostBytes() || (bytes > LEAST_SWEPT_BYTES && machine.pages().isCrowdedBy(bytes))) {
       busyKeys.clear();
       count(-bytes);
     }

@@ -26,7 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -79,6 +81,10 @@ public final class QueryBuilder {
   private Check[] entry = {};
   private int deepestWanted = -1;
   private boolean mayRepeat;
+  private boolean isJoin;
+
+  /** What the last loop seeks, if it is a {@link ValueSearch}. */
+  private @Nullable SoughtValues sought;
 
   /** The point whose need is met whenever the query runs, if there is one. */
   private @Nullable Literal decided;
@@ -126,6 +132,7 @@ public final class QueryBuilder {
       List<? extends Term> results,
       List<Refutation> refutations) {
     var builder = new QueryBuilder(sources, scope, body, results, refutations);
+    builder.isJoin = true;
     return builder.build(builder.match((Atom) builder.remaining.remove(at), new int[0]));
   }
 
@@ -184,6 +191,7 @@ public final class QueryBuilder {
     remaining.remove(literal);
     List<String> known = scope.names();
     int before = known.size();
+    List<Literal> rest = List.copyOf(remaining);
     Level level =
         switch (literal) {
           case Atom atom ->
@@ -210,12 +218,27 @@ public final class QueryBuilder {
     boolean givesResults = bound.stream().anyMatch(wanted::contains);
     deepestWanted = givesResults ? levels.size() - 1 : deepestWanted;
     level.once = !givesResults && !isUsedLater(bound);
+    if (level instanceof ValueSearch search) {
+      leaveOutRepeats(search, requireNonNull(sought), bound, rest);
+    }
     List<String> free = literal instanceof Literal.Range ? bound : chosen;
     mayRepeat |=
         !level.once
             && (level instanceof InPlaceProbe
                 || level instanceof Narrowing
+                || level instanceof ValueSearch
                 || !wanted.containsAll(free));
+  }
+
+  private void leaveOutRepeats(
+      ValueSearch search, SoughtValues values, List<String> bound, List<Literal> rest) {
+    List<String> used =
+        bound.stream().filter(name -> wanted.contains(name) || isUsedLater(List.of(name))).toList();
+    if (scope.knows(values.value()) && values.gives(used, rest)) {
+      var naming = new ArrayList<Check>();
+      int register = scope.compile(values.value(), naming);
+      search.giveEachValueOnce(naming.toArray(Check[]::new), register);
+    }
   }
 
   private boolean isUsedLater(List<String> names) {
@@ -281,10 +304,14 @@ public final class QueryBuilder {
     Limit[] compiled = best.stream().map(found -> found.compile(scope)).toArray(Limit[]::new);
     boolean everyRow = key.length == 0 && rangeColumn < 0 && sources.isFixed(atom.relation());
     Index index = everyRow || key.length == arguments.size() ? null : store.index(key, rangeColumn);
+    seek(atom, best.isEmpty() ? -1 : rangeColumn, IntStream.of(key));
     var probe =
         new Probe(
             scope.machine(), match(atom, key), key, keyRegisters, index, rangeColumn, compiled);
-    return rangeColumn < 0 ? probe : narrowed(probe, arguments.get(rangeColumn), known);
+    int ranged = rangeColumn;
+    return ranged < 0
+        ? probe
+        : shortened(probe, arguments.get(ranged), known, () -> store.watch(ranged));
   }
 
   private Level probeInPlace(Atom atom, RowSource rows, Limits limits, List<String> known) {
@@ -295,9 +322,38 @@ public final class QueryBuilder {
     Term wanted = atom.arguments().get(rows.keyColumn());
     int key = scope.knows(wanted) ? Match.operand(wanted, scope) : InPlaceProbe.EVERY_KEY;
     var found = new Store(sources.store(atom.relation()).types());
+    boolean isWindow = compiled.length > 0 && key != InPlaceProbe.EVERY_KEY;
+    seek(atom, isWindow ? rows.clockColumn() : -1, IntStream.of(rows.keyColumn()));
     var probe =
         new InPlaceProbe(scope.machine(), rows, match(found, atom, new int[0]), key, compiled);
-    return narrowed(probe, clock, known);
+    return shortened(probe, clock, known, rows::watch);
+  }
+
+  /** To be called before the atom's variables are bound. A negative column stands for none. */
+  private void seek(Atom atom, int timeColumn, IntStream indexed) {
+    sought =
+        isJoin
+                && timeColumn >= 0
+                && atom.arguments().get(timeColumn) instanceof Variable time
+                && time.type() == Type.TIME
+                && !scope.knows(time)
+                && !sources.isFixed(atom.relation())
+            ? SoughtValues.of(
+                    atom, time, remaining, indexed.boxed().collect(Collectors.toSet()), scope)
+                .orElse(null)
+            : null;
+  }
+
+  private Level shortened(
+      RangedLevel loop, Term column, List<String> known, Supplier<LongSupplier> watch) {
+    Level narrowed = narrowed(loop, column, known);
+    if (narrowed instanceof Narrowing || !(sought instanceof SoughtValues values)) {
+      return narrowed;
+    }
+    Scope inner = scope.inner(Variables.of(values.key()).toList());
+    WindowPlace place = placeOf(values.key(), new Limit[0], inner);
+    Query rows = whole(sources, inner, values.rows(), List.of(values.value()));
+    return new ValueSearch(scope, values, loop, rows, place, watch.get());
   }
 
   /** {@code known} are the variables that stay the same throughout the loop. */
@@ -368,9 +424,13 @@ public final class QueryBuilder {
 
   private static WindowPlace placeOf(SlidingWindow window, Scope inner) {
     Limit[] ends = window.ends().stream().map(end -> end.compile(inner)).toArray(Limit[]::new);
+    return placeOf(window.key(), ends, inner);
+  }
+
+  private static WindowPlace placeOf(List<Variable> key, Limit[] ends, Scope inner) {
     inner.bind(SlidingWindow.FROM.name(), inner.fresh());
     inner.bind(SlidingWindow.THROUGH.name(), inner.fresh());
-    return new WindowPlace(inner, window, ends);
+    return new WindowPlace(inner, key, ends);
   }
 
   private Aggregation aggregation(Literal.Aggregate aggregate) {
@@ -421,10 +481,14 @@ public final class QueryBuilder {
         place,
         new Folding(machine, body, false),
         () ->
-            aggregate.fold() == Literal.Fold.COUNT
-                ? new MemberBag.Distinct(
-                    binding -> place.nameOf(aggregate.over(), binding, counted), resultType)
-                : new MemberBag.Ranked(RankSearch.markOf(aggregate), terms.getLast().type()));
+            switch (aggregate.fold()) {
+              case COUNT ->
+                  new MemberBag.Distinct(
+                      binding -> place.nameOf(aggregate.over(), binding, counted), resultType);
+              case PERCENTILE ->
+                  new MemberBag.Ranked(RankSearch.markOf(aggregate), terms.getLast().type());
+              default -> new MemberBag.Cutoff(aggregate);
+            });
   }
 
   private Scope inner(Literal.Point point) {

@@ -34,11 +34,7 @@ record SlidingWindow(
   /** The scope knows the outer variables, and no others. */
   static Optional<SlidingWindow> of(Aggregate aggregate, Scope scope) {
     Literal.Fold fold = aggregate.fold();
-    if (fold.isCutoff()) {
-      return Optional.empty();
-    }
-    boolean takesRepeats =
-        fold == Literal.Fold.MIN || fold == Literal.Fold.MAX || fold == Literal.Fold.COUNT;
+    boolean takesRepeats = fold.witnessTest().isPresent() || fold == Literal.Fold.COUNT;
     return timesOf(aggregate, scope)
         // Else a member must lie at one time.
         .filter(time -> takesRepeats || aggregate.over().contains(time))
@@ -73,7 +69,7 @@ record SlidingWindow(
   boolean addsUp(Aggregate aggregate) {
     return aggregate.fold() == Literal.Fold.COUNT
         ? aggregate.over().contains(time)
-        : aggregate.fold() != Literal.Fold.PERCENTILE;
+        : aggregate.fold() != Literal.Fold.PERCENTILE && !aggregate.fold().isCutoff();
   }
 
   private static Optional<SlidingWindow> along(

@@ -24,9 +24,9 @@ final class WindowPlace {
   /**
    * @param scope that in which the window's body was compiled
    */
-  WindowPlace(Scope scope, SlidingWindow window, Limit[] ends) {
+  WindowPlace(Scope scope, List<Variable> key, Limit[] ends) {
     machine = scope.machine();
-    key = window.key();
+    this.key = key;
     this.ends = ends;
     keyRegisters = key.stream().mapToInt(one -> scope.register(one.name())).toArray();
     fromRegister = scope.register(SlidingWindow.FROM.name());

@@ -221,7 +221,9 @@ final class Circuit implements QueryBuilder.Sources {
       return;
     }
     List<Refutation> refutations = EarlierWitness.against(join, shape);
-    if (!onChange(head, join.body(), at -> trigger(join, at, refutations))) {
+    var all = new ArrayList<>(refutations);
+    all.addAll(EarlierDelete.against(join, shape));
+    if (!onChange(head, join.body(), at -> trigger(join, at, all))) {
       seed(head, join.body(), join.head().arguments(), table(head)::derive);
     }
     if (!refutations.isEmpty() && findsOnlyNewCandidates(join)) {

@@ -63,7 +63,7 @@ final class EarlierWitness {
         depth++) {
       Substitution names = inTermsOf(derived, decide.candidate(), depth);
       if (Variables.of(join.body()).containsAll(names.terms(decide.point().outer()))) {
-        new EarlierWitness(join, names.body(decide.point().body())).find().ifPresent(found::add);
+        of(join, names.body(decide.point().body())).ifPresent(found::add);
       }
       derived = names.apply(decide.head());
     }
@@ -102,7 +102,12 @@ final class EarlierWitness {
     return found;
   }
 
-  private static Substitution inTermsOf(Atom derived, Atom candidate, int depth) {
+  /** For a negation with this body, which each of the join's tuples must pass. */
+  static Optional<Refutation> of(Step.Join join, List<Literal> negated) {
+    return new EarlierWitness(join, negated).find();
+  }
+
+  static Substitution inTermsOf(Atom derived, Atom candidate, int depth) {
     return Substitution.by(
         variable ->
             candidate.arguments().contains(variable)

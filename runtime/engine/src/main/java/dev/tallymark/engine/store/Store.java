@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,17 @@ import org.jspecify.annotations.Nullable;
  * is published: that is what makes evaluation semi-naive.
  */
 public final class Store {
+  private static final Watch[] NO_WATCHES = {};
+
+  private static final class Watch {
+    final int column;
+    long least = Long.MIN_VALUE;
+
+    Watch(int column) {
+      this.column = column;
+    }
+  }
+
   private final List<Type> types;
   private final boolean frugal;
   private final Pages pages;
@@ -32,6 +44,7 @@ public final class Store {
 
   // The first one tells repeats.
   private Index[] indexes = new Index[0];
+  private Watch[] watches = NO_WATCHES;
   private boolean probed;
   private int savedNumber = NONE;
   private @Nullable Still still;
@@ -162,7 +175,29 @@ public final class Store {
     rows.fetchMarks(some, count);
   }
 
+  /**
+   * Each call of the result gives the least value in this column among the rows that have been
+   * published or changed since the last call. It is the greatest {@code long} if none has.
+   */
+  public LongSupplier watch(int column) {
+    var watch = new Watch(column);
+    watches = Arrays.copyOf(watches, watches.length + 1);
+    watches[watches.length - 1] = watch;
+    return () -> {
+      long least = watch.least;
+      watch.least = Long.MAX_VALUE;
+      return least;
+    };
+  }
+
+  private void tellWatches(int row) {
+    for (Watch watch : watches) {
+      watch.least = Math.min(watch.least, rows.get(row, watch.column));
+    }
+  }
+
   public void publish(int row) {
+    tellWatches(row);
     if (indexes.length > 1) {
       read(row, scratch);
       for (int i = 1; i < indexes.length; i++) {
@@ -255,6 +290,7 @@ public final class Store {
     noteChange(row);
     long latest = Math.max(stamp, stamp(row));
     rows.set(row, column, value);
+    tellWatches(row);
     origins.set(row, latest, need(row).and(need));
   }
 
