@@ -6,7 +6,14 @@
 
 **Cause.** `VersionGate` holds a row for the old version if that needs no further close. It took every depot's close of one stream for that, but the progress needs all of the program's streams.
 
-**It is still open.** `CatchUpTest.norDoesASealedRowWaitForAStreamThatOnlyAnotherRuleReads` is its known bug. On the wall clock a depot closes all its streams together, so the wait shows only where they are closed apart.
+**Fix.** The row is held only so that all nodes agree on its `version`. So the gate now lets it pass if no earlier version that is still at work can give the same row: that version lacks the output, or the row's times put each of its derivations after that version's end.
+`LeastStamps` proves that from a rule's facts, ticks and plain negations, as "no stamp is before column 2 plus 3 h". Where it proves nothing, the row waits as before. No checker changed.
+
+**Tests.** `CatchUpTest.norDoesASealedRowWaitForAStreamThatOnlyAnotherRuleReads`. Seeds 1530404, 8530004, 8530040, 8530224, 8530817, 8530885 and 8530933 failed on this wait, and pass.
+
+**Cost.** The first such row after a change has the old text checked and its needs worked out, on the node's first thread.
+
+**What is left.** A row that the old rules could give too still waits for all of the program's streams. On the wall clock a depot closes all its streams together, so that shows only where they are closed apart.
 
 **A fix that we took back.** At bc3c0eb57 a row was held only if its need covered each stream that a running version reads. But if two versions give any other row, nodes may then differ in its `version`, as for [a streamed row](m15-an-answer-changed-its-version.md#why-nodes-may-still-differ-for-a-streamed-row).
 That made a guarantee narrower, and seed 10000044 failed on it, with the row of a tick that read three streams. We would have had to teach the checker that excuse.

@@ -9,7 +9,7 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N57 | A pause of all the other tally nodes at once, of over 3 s, keeps a rebooted site waiting for a dead one | `RestoredSiteTest.norDoesAPauseOfTheOther…` |
 | N60 | An edit of a large state occupies a node's first thread | none |
 | N61 | A finished pickup that was due next year bars every change of a program that waits at the depots | `RefusalsOfChangesTest.butAFinishedPickup…` |
-| N41 | Answers wait for depots or streams that they do not need | `CrowdedPaceTest.andSoItDoesWithNoRoomAtAll`, three in `NeedlessWaitsTest`, and `CatchUpTest.norDoesASealedRowWait…`, which were there already |
+| N41 | Answers wait for depots or streams that they do not need | `CrowdedPaceTest.andSoItDoesWithNoRoomAtAll` and three in `NeedlessWaitsTest`, which were there already |
 | M24 | The seal of a tuple that holds gets 410 | `SealsOfTuplesTest` |
 | M24 | `versions` names the wrong table | none |
 | new | Live programs lag while thousands backfill | none. It showed only [at the full size](../where-the-time-goes-at-the-full-size.md) |

@@ -234,7 +234,6 @@ class CatchUpTest {
   }
 
   @Test
-  @KnownBug("A v2")
   void norDoesASealedRowWaitForAStreamThatOnlyAnotherRuleReads() {
     String packed = "o(p, t) :- packed{item: p, at: t}.";
     Deployment program = ann.deploy("p", MISSING.formatted(2) + packed);

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.analyzer.lookback.Respellings;
 import dev.tallymark.engine.Values;
+import dev.tallymark.engine.query.Saturating;
+import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.node.Disk;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Out;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.answers.AnswerLog.Entry;
 import dev.tallymark.tally.answers.FirstTotals.Report;
 import dev.tallymark.tally.replace.ReportKey;
@@ -20,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -31,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * theirs. So the order of messages picks neither a key's total, nor the version that a row bears.
  *
  * <p>Totals wait, and so do rows that catch up. So does a row that has waited for every depot to
- * close past the change, since the earlier versions then need no further close. All others pass at
- * once: they must not wait for a silent depot (I5).
+ * close past the change, unless its times show that no earlier version can give it. All others pass
+ * at once: they must not wait for a silent depot (I5).
  */
 final class VersionGate {
   private static final int WAITING = 17;
@@ -50,7 +54,12 @@ final class VersionGate {
   /** By version, as {@link VersionAnalyses#formerSpellings} gives them. */
   private final Map<Integer, Map<Respellings.Label, Set<String>>> spellings = new HashMap<>();
 
+  /** By text, as {@link VersionAnalyses#leastStamps} gives them. */
+  private final Map<List<Object>, Optional<Map<String, Map<Integer, Long>>>> leastStamps =
+      new HashMap<>();
+
   private @Nullable Supplier<VersionAnalyses> analyses;
+  private List<Timeline.Period> periods = List.of();
   private List<ProgramVersion> history = List.of();
   private int newest;
   private boolean isPreparing;
@@ -63,15 +72,15 @@ final class VersionGate {
 
   void follow(Deployment program, Supplier<VersionAnalyses> itsAnalyses) {
     analyses = itsAnalyses;
-    history =
-        new Timeline(program.history()).periods().stream().map(Timeline.Period::version).toList();
+    periods = new Timeline(program.history()).periods();
+    history = periods.stream().map(Timeline.Period::version).toList();
+    leastStamps.clear();
     spellings.clear();
     successors.clear();
     keys.clear();
-    new Timeline(program.history())
-        .periods().stream()
-            .filter(period -> period.tenure().from() > program.requestedStart().start())
-            .forEach(period -> successors.put(period.version().number(), period));
+    periods.stream()
+        .filter(period -> period.tenure().from() > program.requestedStart().start())
+        .forEach(period -> successors.put(period.version().number(), period));
     newest = program.tenure().version();
   }
 
@@ -94,7 +103,9 @@ final class VersionGate {
     Report report = reportOf(period, answer.output());
     boolean waits =
         log.progress() < from
-            ? report != null || answer.catchUp() || hasWaitedForAll(answer, from)
+            ? report != null
+                || answer.catchUp()
+                || (hasWaitedForAll(answer, from) && mayComeFromAnElder(answer))
             : report != null && !totals.isReady(report, answer.version());
     if (waits) {
       waiting.add(answer);
@@ -238,6 +249,36 @@ final class VersionGate {
     return keys.computeIfAbsent(
             period.version().number(), _ -> requireNonNull(analyses).get().keysOf(period.version()))
         .get(log.outputs().get(output).name());
+  }
+
+  /** They may have to wait for streams that this row does not need. */
+  private boolean mayComeFromAnElder(Entry answer) {
+    return periods.stream()
+        .filter(elder -> elder.version().number() < answer.version())
+        .filter(elder -> log.progress() < endOf(elder))
+        .anyMatch(elder -> leastStamp(answer, elder.version()) <= endOf(elder));
+  }
+
+  private static long endOf(Timeline.Period period) {
+    return Math.max(period.tenure().until(), period.replacedAt());
+  }
+
+  private long leastStamp(Entry answer, ProgramVersion version) {
+    Relation output = log.outputs().get(answer.output());
+    Optional<Map<String, Map<Integer, Long>>> byOutput =
+        leastStamps.computeIfAbsent(
+            List.of(version.source(), version.schemaRevision()),
+            _ -> requireNonNull(analyses).get().leastStamps(version));
+    if (byOutput.isEmpty() || output.indexOf(Column.Role.CHANGE) >= 0) {
+      return Time.NEVER;
+    }
+    if (!(byOutput.get().get(output.name()) instanceof Map<Integer, Long> offsets)) {
+      return Time.FOR_EVER;
+    }
+    List<Object> row = Values.decode(answer.tuple().values());
+    return offsets.entrySet().stream()
+        .mapToLong(one -> Saturating.add((Long) row.get(one.getKey()), one.getValue()))
+        .reduce(Time.NEVER, Math::max);
   }
 
   private static boolean hasWaitedForAll(Entry answer, long time) {

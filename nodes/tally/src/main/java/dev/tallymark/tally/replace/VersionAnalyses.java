@@ -15,6 +15,7 @@ import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.lookback.StateStart;
 import dev.tallymark.analyzer.lookback.TakenWaits;
 import dev.tallymark.analyzer.lookback.VersionRules;
+import dev.tallymark.analyzer.need.LeastStamps;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Program;
@@ -100,6 +101,11 @@ public final class VersionAnalyses {
                         start,
                         tables,
                         layout));
+  }
+
+  /** See {@link LeastStamps#of}. It is empty if the rules cannot be analyzed. */
+  public Optional<Map<String, Map<Integer, Long>>> leastStamps(ProgramVersion version) {
+    return ask(version, text -> LeastStamps.of(text.rules()));
   }
 
   /** The last few before the one that the version replaces, each with the last of its tables. */
