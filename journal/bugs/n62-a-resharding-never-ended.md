@@ -8,6 +8,7 @@
 | The same, if the facts expired after the start, and the successor was then given up | The catalog's floor rises whatever the twins have saved | No expiry or purge is proposed or admitted that would take the first fact of a run that has yet to move | `noFactExpiresThatAProgramNeeds…` |
 | A reader of a reference was called `blocked`, and said to look back without a bound, when it only lagged | The search for its start cleared the expired facts, but references were purged further | It clears both | `ReshardingReferencesTest.aReaderThatLags…` |
 | One node's progress stayed a close behind, until the next close | A log learns of a successor only when that takes over. If the successor had told the close by then, and the old run had not, nobody told it again | A log works its progress out again whenever its runs change | `aProgressThatOnlyTheSuccessorHasTold…` |
+| A resharding during which a node was killed had not ended after 2 minutes. That run was not traced, but the simulator shows the same | A node waited 10 s longer to stand in for each twin that it ran, in both generations, and again for each that it took. With nine twins that is 110 s | It waits only for the twins that it has beyond the least busy node | `aNodeThatDiesMeanwhile…` |
 
 A program that is deployed meanwhile goes to the new shards, so it can bar only the way back. A cancel is refused like a start, unless neither way can end.
 

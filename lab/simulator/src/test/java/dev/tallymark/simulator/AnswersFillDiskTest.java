@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Lane;
 import dev.tallymark.node.fleet.Priority;
+import dev.tallymark.node.fleet.ProgramOptions;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.storage.StoredFile;
 import dev.tallymark.tally.Tally;
@@ -117,6 +118,49 @@ class AnswersFillDiskTest {
     fleet.world.run(200_000);
     assertThat(stops(keeper)).isEmpty();
     assertThat(fleet.tally("t0").node().isWhole()).isTrue();
+  }
+
+  @Test
+  void aCriticalProgramIsNotStoppedForADiskThatSomethingElseHasFilled() {
+    Deployment alert = deployCritical();
+    fleet.tally("t2").disk().setFreeBytes(50 << 20);
+    scan(12);
+
+    assertThat(fleet.tally("t0").node().suspended(alert)).isEmpty();
+    assertThat(fleet.progressOf("t0", alert)).isEqualTo(36 * HOUR);
+  }
+
+  @Test
+  @KnownBug("at a node with room")
+  void norIsANormalOne() {
+    Deployment report = deploy("report", HOG, "ann");
+    fleet.tally("t2").disk().setFreeBytes(50 << 20);
+    scan(12);
+
+    assertThat(fleet.tally("t0").node().suspended(report)).as("at a node with room").isEmpty();
+  }
+
+  @Test
+  void itIsIfItsOwnAnswersTakeTheRoom() {
+    FakeDisk disk = fleet.tally("t2").disk();
+    disk.setFreeBytes(150 << 20);
+    Deployment hog = deployCritical();
+    for (int i = 0; i < 60 && fleet.tally("t0").node().suspended(hog).isEmpty(); i++) {
+      fleet.scan("p" + i, "d000", (3 * i + 1) * HOUR, "arrive");
+      fleet.close((3 * i + 3) * HOUR, "d000");
+      fleet.settle();
+      disk.setFreeBytes((148L - 2 * i) << 20);
+    }
+
+    assertThat(fleet.tally("t0").node().suspended(hog)).get().asString().contains("fill the disk");
+  }
+
+  private Deployment deployCritical() {
+    fleet.catalog.apply(
+        new Change.AddProgram("critical", HOG, 0, true)
+            .with(ProgramOptions.DEFAULT.withPriority(Priority.CRITICAL)));
+    fleet.settle();
+    return Objects.requireNonNull(fleet.catalog.fleet().programs().get("critical"));
   }
 
   @Test

@@ -38,6 +38,7 @@ import dev.tallymark.tally.RunToMove.Step;
 import dev.tallymark.tally.Tally;
 import dev.tallymark.tally.copy.TwinStore;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -269,6 +270,18 @@ class ReshardingTest {
     mend.run();
     awaitEnd();
     assertThat(fleet.progressOf("t2", program)).isEqualTo(30 * HOUR);
+  }
+
+  @Test
+  void aNodeThatDiesMeanwhileIsReplacedSoonThoughEveryNodeRunsManyTwins() {
+    Deployment program = deployMissing();
+    loseAParcel(EARLY);
+    fleet.tally("t2").crash();
+    begin(Collections.nCopies(4, THREE).stream().flatMap(List::stream).toList());
+
+    awaitEnd();
+    loseAParcel(LATE);
+    assertThat(fleet.answers("t1", program)).containsExactly(EARLY, LATE);
   }
 
   @Test

@@ -13,7 +13,9 @@ import dev.tallymark.tally.twin.DiskRoom;
 import dev.tallymark.tally.view.TwinCondition;
 import dev.tallymark.tally.view.TwinCondition.Hindrance;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -122,11 +124,10 @@ final class TwinStandby {
     watchingSince = now - lookedAt > 3 * LOOK_MILLIS ? now : watchingSince;
     lookedAt = now;
     List<PlacedShard> shards = catalog.current().everyShard();
-    long patience =
-        TIMES.lostMillis()
-            + BUSY_MILLIS
-                * shards.stream().filter(shard -> shard.twins().contains(host.name())).count();
+    var loads = new HashMap<String, Integer>();
+    shards.forEach(shard -> shard.twins().forEach(node -> loads.merge(node, 1, Integer::sum)));
     for (PlacedShard shard : shards) {
+      long patience = patienceFor(shard, loads);
       int place = shard.twins().indexOf(host.name());
       // A third is on its way out already. It stays only if no free node has come.
       long wait = place < 0 ? patience : patience + BUSY_MILLIS;
@@ -141,6 +142,17 @@ final class TwinStandby {
       }
     }
     host.clock().after(LOOK_MILLIS, this::look);
+  }
+
+  /** Only twins beyond those of the least busy count in full, since all may run many. */
+  private long patienceFor(PlacedShard shard, Map<String, Integer> loads) {
+    int own = loads.getOrDefault(host.name(), 0);
+    int least =
+        catalog.current().tallies().stream()
+            .filter(node -> !shard.twins().contains(node))
+            .mapToInt(node -> loads.getOrDefault(node, 0))
+            .reduce(own, Math::min);
+    return TIMES.lostMillis() + BUSY_MILLIS * Math.min(own, 1 + own - least);
   }
 
   private boolean isToReplace(PlacedShard shard, String twin, long wait) {
