@@ -437,11 +437,11 @@ public final class Changes {
             editsARowWithNoTime ? Math.min(start, times.requestedStart()) : start,
             run.since(),
             run.scope().endingAt(run.start()).catchingUp(List.of()));
+    Analysis open =
+        CatchUpRules.withoutFinishedOutputs(
+            StateCatchUp.within(own, earlier, times), earlier, times);
     return Compiler.planToStore(
-            new Compiler.Run(
-                own, KeptGuards.within(StateCatchUp.within(own, earlier, times), from), false),
-            layout,
-            from)
+            new Compiler.Run(own, KeptGuards.within(open, from), false), layout, from)
         .then(
             plan ->
                 Result.of(

@@ -66,6 +66,14 @@ class BusyKeysTest {
           "o(w + n, y) :- $A, w = hop(t, 60ms, 20ms), n = max u % 7 : { scan{depot: d, at: u, due: y}, w <= u, u < w + 60 }.");
 
   @Test
+  void aVariableOfTheTargetIsAWitnessToo() {
+    judge(
+        List.of(
+            "o(w + n, u) :- $A, w = hop(t, 60ms, 20ms), n = max u % 7 : { $B, w <= u, u < w + 60 }.",
+            "o(t, u) :- $A, _ = min u : { $B, $L, $U }."));
+  }
+
+  @Test
   void matches() {
     judge(MATCHES);
   }

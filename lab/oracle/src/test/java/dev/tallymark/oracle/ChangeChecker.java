@@ -118,15 +118,7 @@ final class ChangeChecker {
     }
     for (VersionChain.Refusal refusal : outcome.refused()) {
       Step step = refusal.step();
-      if (chain.retention().stream()
-          .noneMatch(
-              kept ->
-                  readsAllHistory(step, step.beginning().from())
-                      || listsALongerWait(step, kept)
-                      || (readsAllHistory(refusal.old(), step.beginning().from())
-                          && mayLoseAnOpenWait(refusal, kept))
-                      || changesTheLatenessOfAnOpenWait(refusal, kept)
-                      || isSuspendedBeforeADeadline(refusal, kept))) {
+      if (chain.retention().stream().noneMatch(kept -> isRightlyRefused(refusal, kept))) {
         breaches.add(
             Goal.NO_ORDINARY_CHANGE_IS_REFUSED.breach(
                 "%s: %s", step.beginning(), refusal.reason()));
@@ -169,18 +161,15 @@ final class ChangeChecker {
         .anyMatch(output -> version.model().waitsOf(output).mayLookBack(at, WaitBounds.LONG_AGO));
   }
 
-  /** With another lateness, the old version's open waits say nothing of the late facts. */
-  private static boolean changesTheLatenessOfAnOpenWait(
-      VersionChain.Refusal refusal, long retention) {
-    return refusal.step().version().program().contains(".late")
-            != refusal.old().version().program().contains(".late")
-        && waitsOnAnExpiredFact(refusal, retention);
-  }
-
-  /** The old version waits on a fact that is gone, or is suspended and so cannot tell. */
-  private static boolean mayLoseAnOpenWait(VersionChain.Refusal refusal, long retention) {
-    Beginning change = refusal.step().beginning();
-    return change.from() < change.orderedAt() || waitsOnAnExpiredFact(refusal, retention);
+  /**
+   * The new rules lack facts of their own. Or the old ones may be waiting on a fact that is gone,
+   * and the remedy, which is to give that up, succeeds.
+   */
+  private static boolean isRightlyRefused(VersionChain.Refusal refusal, long retention) {
+    Step step = refusal.step();
+    return refusal.passesWithNoHandover()
+        ? waitsOnAnExpiredFact(refusal, retention) || isSuspendedBeforeADeadline(refusal, retention)
+        : readsAllHistory(step, step.beginning().from()) || listsALongerWait(step, retention);
   }
 
   private static boolean waitsOnAnExpiredFact(VersionChain.Refusal refusal, long retention) {

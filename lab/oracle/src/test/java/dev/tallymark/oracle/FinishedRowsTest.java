@@ -121,6 +121,49 @@ class FinishedRowsTest {
   }
 
   @Test
+  void anEditOfATangledOutputGivesNoRowOfAnother() {
+    String rules =
+        """
+        .decl o(parcel: symbol, at: time) .decl seen(parcel: symbol, at: time) .output o .output seen
+        .decl any(parcel: symbol, at: time)
+        any(p, t) :- scan{parcel: p, at: t, status: s}, (%s).
+        seen(p, t) :- scan{parcel: p, at: t}.
+        o(p, t) :- any(p, t), any(p, t + 1), any(p, t + 2), !{ scan{parcel: p, at: u}, t < u, u <= t + %d }.
+        """;
+    String statuses =
+        String.join("; ", "abcdefghi".chars().mapToObj("s = \"%c\""::formatted).toList());
+    scan("A", 2, "new");
+
+    assertThat(
+            rows(
+                10,
+                version(rules.formatted(statuses, 24), "X"),
+                11,
+                version(rules.formatted(statuses, 12), "X")))
+        .isEmpty();
+  }
+
+  @Test
+  @KnownBug("HISTORY_STAYS")
+  void aDeadlineThatTheOldRulesCouldNotSetIsNotOpen() {
+    String rules =
+        """
+        .decl o(parcel: symbol, due: time) .output o
+        o(p, x) :- scan{parcel: p, at: t}, x = %s, !{ scan{parcel: p, at: u}, t < u, u <= x }.
+        %s
+        """;
+    scan("A", 38, "new");
+
+    assertThat(
+            rows(
+                Event.NEVER,
+                version(rules.formatted("bucket(t, 12) + 36", ".late scan 9ms"), "X"),
+                84,
+                version(rules.formatted("t + 40", ""), "X")))
+        .containsExactly(List.of("A", 72L));
+  }
+
+  @Test
   void anEditAboveAWaitAsksOnlyAboutEachParcelsOwn() {
     String rules =
         """

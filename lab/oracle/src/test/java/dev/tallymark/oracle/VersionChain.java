@@ -79,7 +79,7 @@ final class VersionChain {
   }
 
   /** {@code old} is the version that stays. */
-  record Refusal(Step step, Step old, String reason) {}
+  record Refusal(Step step, Step old, String reason, boolean passesWithNoHandover) {}
 
   private static final class Refused extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -147,8 +147,25 @@ final class VersionChain {
         versions.add(withinKeptFacts(step, rules, start, firstKept));
       } catch (Refused refusal) {
         refused.add(
-            new Refusal(step, versions.getLast().step, String.valueOf(refusal.getMessage())));
+            new Refusal(
+                step,
+                versions.getLast().step,
+                String.valueOf(refusal.getMessage()),
+                passesWithNoHandover(step, rules, start, firstKept)));
       }
+    }
+  }
+
+  private boolean passesWithNoHandover(
+      Step step, VersionRules rules, StartPoint start, long firstKept) {
+    Beginning asked = step.beginning();
+    var givingUp = new Beginning(asked.from(), asked.orderedAt(), false, Event.NEVER);
+    var unguarded = new StartPoint(start.start(), start.since(), start.scope().after(List.of()));
+    try {
+      var _ = withinKeptFacts(new Step(step.version(), givingUp), rules, unguarded, firstKept);
+      return true;
+    } catch (Refused _) {
+      return false;
     }
   }
 

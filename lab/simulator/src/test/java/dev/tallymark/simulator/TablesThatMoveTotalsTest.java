@@ -106,6 +106,21 @@ class TablesThatMoveTotalsTest {
   }
 
   @Test
+  @KnownBug("after five tables")
+  void andOneWhoseWindowFiveTablesPutOff() {
+    put("span", 5 * HOUR);
+    Deployment program = ann.deploy("p", FIRST_HOURS);
+    scans("P", 1, 2, 9);
+    for (int hour = 10; hour < 15; hour++) {
+      close(hour);
+      put("span", (10 + hour) * HOUR);
+    }
+    close(40);
+
+    assertThat(fleet.rows(program)).as("after five tables").containsExactly(List.of("P", 1L));
+  }
+
+  @Test
   void aLongerLatenessPassesAndCountsNoGroupAgain() {
     put("span", 5 * HOUR);
     Deployment program = ann.deploy("p", FIRST_HOURS);

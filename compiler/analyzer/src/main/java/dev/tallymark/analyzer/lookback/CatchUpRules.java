@@ -1,6 +1,7 @@
 package dev.tallymark.analyzer.lookback;
 
 import dev.tallymark.analyzer.Analysis;
+import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.language.core.Program;
 import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.seal.Time;
@@ -62,6 +63,21 @@ public final class CatchUpRules {
     } catch (CatchUpDraft.TooManyWays _) {
       return Optional.empty();
     }
+  }
+
+  /** The new version with no rows for the outputs of which no earlier one can have had any open. */
+  public static Analysis withoutFinishedOutputs(Analysis next, List<Earlier> earlier, Times times) {
+    List<String> open =
+        next.program().outputs().stream()
+            .filter(output -> earlier.stream().anyMatch(old -> old.outputs.contains(output)))
+            .toList();
+    if (times.stoppedAt < times.until || open.equals(next.program().outputs())) {
+      return next;
+    }
+    var draft = new ProgramDraft(next.program());
+    var rules = new Derivations(next);
+    open.forEach(output -> rules.rulesOf(output).forEach(rule -> draft.addToOutput(output, rule)));
+    return Analyzer.analyzeGuarded(draft.finish()).value().orElse(next);
   }
 
   /** See {@link NewListings}. */

@@ -186,14 +186,16 @@ final class OldOutput {
   }
 
   private List<Rule> onAwaitedFacts() {
-    boolean isNearTheStart =
-        times.requestedStart() != Time.NEVER
-            && ways.size() > 1
-            && firstFact() <= times.requestedStart();
+    boolean mayPrecedeTheStart = times.requestedStart() != Time.NEVER && ways.size() > 1;
     return Optional.of(
             new RowsBeforeTheStart(
-                catchUp, old, ways, version.edited().contains(output), this::ready))
-        .filter(_ -> isNearTheStart)
+                catchUp,
+                old,
+                ways,
+                version.edited().contains(output),
+                this::firstFact,
+                this::ready))
+        .filter(_ -> mayPrecedeTheStart)
         .flatMap(rows -> rows.leftOut(output, this::ofFact))
         .orElseGet(
             () ->

@@ -9,11 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Tests facts way by way, for a change soon after the program's start. One way may still wait on a
  * fact that another had finished with before the start, and whose row no log has to hold it back.
  *
+ * @param firstFact that an open wait of the old version may rest on
  * @param ready makes bodies of an old version's tests
  */
 record RowsBeforeTheStart(
@@ -21,12 +23,13 @@ record RowsBeforeTheStart(
     Derivations old,
     List<Way> oldWays,
     boolean isEdited,
+    LongSupplier firstFact,
     Function<List<RowTest>, List<List<Literal>>> ready) {
-  private static final int MOST_WAYS = 32;
+  private static final int MOST_WAYS = 8;
 
   /**
-   * The rows that rest on a fact which passes a test, but for those. Empty if the ways cannot be
-   * written out in full.
+   * The rows that rest on a fact which passes a test, but for those. Empty if the start is long
+   * past, or the ways cannot be written out in full.
    */
   Optional<List<Rule>> leftOut(String output, Function<Literal, List<List<Literal>>> isAwaited) {
     Derivations next = catchUp.next();
@@ -35,7 +38,8 @@ record RowsBeforeTheStart(
         || ways.size() > MOST_WAYS
         || ways.stream()
             .flatMap(way -> way.body().stream())
-            .anyMatch(one -> next.isDerived(one) || next.isThreshold(one))) {
+            .anyMatch(one -> next.isDerived(one) || next.isThreshold(one))
+        || firstFact.getAsLong() > catchUp.times().requestedStart()) {
       return Optional.empty();
     }
     var rules = new ArrayList<Rule>();

@@ -10,10 +10,12 @@ import dev.tallymark.language.syntax.Name;
 import dev.tallymark.language.syntax.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -28,6 +30,10 @@ final class Flattener {
   private final Function<String, Optional<ReferenceTable>> references;
   private Set<String> times = Set.of();
   private Map<String, String> shadowed = new HashMap<>();
+
+  /** By the result of each aggregate, the names that its target's variables have got inside it. */
+  private final Map<String, Map<String, String>> targets = new HashMap<>();
+
   private int names;
 
   Flattener(
@@ -54,10 +60,46 @@ final class Flattener {
         var body = new ArrayList<>(branch);
         List<String> arguments = arguments(head.atom(), body);
         head.atom().time().ifPresent(time -> arguments.add(name(time, body)));
-        clauses.add(new Clause(relation, arguments, body));
+        clauses.add(new Clause(relation, arguments, withWitnessesOfTargets(body, arguments)));
       }
     }
     return clauses;
+  }
+
+  /** A variable of a target is a witness after all, if the rule uses it and does not bind it. */
+  private List<Subgoal> withWitnessesOfTargets(List<Subgoal> body, List<String> head) {
+    var loose = new HashSet<>(head);
+    body.stream()
+        .filter(one -> !(one instanceof Subgoal.Point))
+        .forEach(one -> loose.addAll(one.variables()));
+    loose.removeAll(Scoping.grounded(body, Set.of(), null));
+    return body.stream()
+        .map(one -> one instanceof Subgoal.Fold fold ? showing(loose, fold) : one)
+        .toList();
+  }
+
+  private Subgoal showing(Set<String> loose, Subgoal.Fold fold) {
+    List<Subgoal> copies =
+        targets.getOrDefault(fold.result(), Map.of()).entrySet().stream()
+            .filter(name -> Scoping.isExtreme(fold) && loose.contains(name.getKey()))
+            .<Subgoal>map(
+                name ->
+                    new Subgoal.Compare(
+                        Literal.Operator.EQUAL,
+                        true,
+                        variable(name.getKey()),
+                        variable(name.getValue())))
+            .toList();
+    return copies.isEmpty()
+        ? fold
+        : new Subgoal.Fold(
+            fold.result(),
+            fold.fold(),
+            fold.places(),
+            fold.target(),
+            fold.body().stream()
+                .map(branch -> Stream.concat(branch.stream(), copies.stream()).toList())
+                .toList());
   }
 
   private List<List<Subgoal>> branches(Goal goal, boolean expected) {
@@ -176,7 +218,9 @@ final class Flattener {
       target = marked.arguments().getFirst();
       places = (Long) requireNonNull(Expressions.value(marked.arguments().getLast(), Map.of()));
     }
-    Expressions.variables(target).forEach(name -> shadowed.put(name, fresh()));
+    var own = new TreeMap<String, String>();
+    Expressions.variables(target).forEach(name -> own.put(name, fresh()));
+    shadowed.putAll(own);
     var binding = new ArrayList<Subgoal>();
     String value = name(target, binding);
     List<List<Subgoal>> branches =
@@ -185,6 +229,7 @@ final class Flattener {
             .toList();
     shadowed = outside;
     String result = fresh();
+    targets.put(result, own);
     body.add(new Subgoal.Fold(result, aggregate.fold(), places, value, branches));
     return result;
   }

@@ -119,8 +119,7 @@ final class Scoping {
   }
 
   /** What is bound without witnesses, and without the result of one aggregate. */
-  private static Set<String> grounded(
-      List<Subgoal> body, Set<String> given, @Nullable Subgoal without) {
+  static Set<String> grounded(List<Subgoal> body, Set<String> given, @Nullable Subgoal without) {
     var grounded = new HashSet<>(given);
     for (Subgoal subgoal : body) {
       if (subgoal instanceof Subgoal.Fold fold && !fold.equals(without)) {
