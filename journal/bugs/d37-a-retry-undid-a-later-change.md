@@ -11,3 +11,5 @@
 **Tests.** `OfficeModelTest`, `OfficeChangesTest` and `UncleanElectionTest`, with their mutants.
 
 **Cost.** About ten bytes for each line, for as long as facts are kept. A retry is not recognized across the upgrade.
+
+**Across the upgrade.** That cost is gone. The old marks are still in the rows and the index, so `Format10Marks` works out an undated line's old mark while the index has any. `StoredFleetsIT` has no keyed request, so this was checked on real processes of both builds.

@@ -14,3 +14,5 @@ A backup with every fact and close was refused too, if a purge had run since, or
 **What is left.** A backup is still refused if the site is lost within about a second of such an entry, during a purge, or after an expiry that carried facts or states.
 
 **Tests.** `LostOfficeTest` with three mutants, and `RestoredSiteTest.aBackupFromBeforeAnotherDepotJoinedServes`.
+
+**Two purges in a row.** An independent, model-written test found a backup refused long after both had ended. The second had begun within the second for which a site must be idle, and then dropped the first's entries before they were reported. A purge now waits for the report of the last one, for 30 s at most. `LostOfficeTest.alsoFromBeforeTwoThatFollowEachOther` has a mutant.

@@ -67,6 +67,26 @@ class LostOfficeTest {
         .containsExactly(List.of("p", "basic"));
   }
 
+  @Test
+  void alsoFromBeforeTwoThatFollowEachOther() {
+    fleet.retain(16_000);
+    deployAfter(0, "tiers", TIERS);
+    for (long at = 5_000; at < 90_000; at += 5_000) {
+      fleet.change("account", false, "ann", at, "from " + at, 1L);
+    }
+    fleet.close(200_000, OFFICE);
+    FakeDisk.Copy backup = backUp();
+    for (long at = 30_000; at < 100_000; at += 5_000) {
+      fleet.close(at, "d000", "d001");
+      fleet.nodes.world.run(1_000);
+    }
+    rest();
+
+    lose(backup);
+
+    assertThat(health("office-a")).isInstanceOf(Health.Serving.class);
+  }
+
   @ParameterizedTest
   @CsvSource({"true,office-a", "true,office-b", "false,office-a", "false,office-b", "false,both"})
   void itsReadersGoOnFromAWholeSnapshotOnceTheLossIsAccepted(boolean hasBackup, String told) {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 /** A tuple that holds is listed with the seal of its insertion, however old that is. */
 class SealsOfTuplesTest {
   @Test
-  @KnownBug("the evidence of a tuple that holds")
   void itsEvidenceOutlastsTheRetentionOfAnswers() {
     var fleet = new OfficeFleet(1, 2, 2, 1);
     fleet.nodes.catalog.apply(

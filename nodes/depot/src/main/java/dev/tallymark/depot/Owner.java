@@ -133,7 +133,7 @@ final class Owner {
     reaper =
         new Reaper(
             host, catalog, log, streams, lead, readers, limits, closesReporter, pause::isResting);
-    purger = new ReferencePurger(host, catalog, log, lead, reaper, limits);
+    purger = new ReferencePurger(host, catalog, log, lead, reaper, limits, tailReporter);
   }
 
   /** The last setting in the log, committed or not, or else the configured one as revision 0. */

@@ -3,6 +3,7 @@ package dev.tallymark.depot;
 import dev.tallymark.depot.ReferenceEdit.Slot;
 import dev.tallymark.depot.log.ChangeReceipt;
 import dev.tallymark.depot.log.ChangeReceipts;
+import dev.tallymark.depot.log.Format10Marks;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.ReferenceIndex;
 import dev.tallymark.depot.log.Streams;
@@ -13,6 +14,7 @@ import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -109,6 +111,7 @@ final class ReferenceIntake {
     final List<ReferenceRow> confirmed = new ArrayList<>();
 
     private final List<ReferenceRow> rows;
+    private final BitSet marked;
     private final boolean isFromSource;
     private final boolean takesLate;
     private final long firstOpen;
@@ -127,6 +130,7 @@ final class ReferenceIntake {
       String key = origin.key().orElseGet(() -> Long.toString(call.nonce()));
       // A deletion is blank in an added column, whatever its default, so only its key is stable.
       List<byte[]> said = new ArrayList<>(streams.stored(stream, call.rows()));
+      marked = Format10Marks.repeats(index, stream, origin, rows, said);
       for (int line = 0; line < rows.size(); line++) {
         ReferenceRow row = rows.get(line);
         if (row.isDeletion()) {
@@ -140,13 +144,13 @@ final class ReferenceIntake {
       // An undated line that was taken before has superseded those above it, even if they are new.
       var lastRepeat = new HashMap<ByteBuffer, Integer>();
       for (int line = 0; line < rows.size(); line++) {
-        if (known.isRepeat(line) && isUndated(line)) {
+        if (isRepeat(line) && isUndated(line)) {
           lastRepeat.put(ByteBuffer.wrap(rows.get(line).key()), line);
         }
       }
       for (int line = 0; line < rows.size(); line++) {
         ReferenceRow row = rows.get(line);
-        if (known.isRepeat(line)) {
+        if (isRepeat(line)) {
           continue;
         }
         if (!isUndated(line)) {
@@ -157,6 +161,10 @@ final class ReferenceIntake {
           takeUndated(line, row);
         }
       }
+    }
+
+    private boolean isRepeat(int line) {
+      return known.isRepeat(line) || marked.get(line);
     }
 
     private boolean isUndated(int line) {

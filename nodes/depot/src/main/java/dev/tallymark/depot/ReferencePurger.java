@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class ReferencePurger {
   private static final long TICK_MILLIS = 1000;
 
+  /** The next purge would drop the last one before the catalog has it, and so spoil a backup. */
+  private static final int TICKS_FOR_TAIL = 30;
+
   /** So many entries are worth a purge that drops no row, since each new copy reads them all. */
   private static final long MANY_ENTRIES = 100_000;
 
@@ -43,6 +46,7 @@ final class ReferencePurger {
   private final Lead lead;
   private final Reaper reaper;
   private final TimeLimits limits;
+  private final TailReporter tail;
   private @Nullable KeptRows underWay;
 
   /** How far it has searched the log for a purge that was broken off, and the one that it found. */
@@ -56,9 +60,17 @@ final class ReferencePurger {
 
   private boolean isExpiring;
   private boolean ticking;
+  private int ticksLeftForTail;
 
   ReferencePurger(
-      Host host, Catalog catalog, Log log, Lead lead, Reaper reaper, TimeLimits limits) {
+      Host host,
+      Catalog catalog,
+      Log log,
+      Lead lead,
+      Reaper reaper,
+      TimeLimits limits,
+      TailReporter tail) {
+    this.tail = tail;
     this.host = host;
     this.catalog = catalog;
     this.log = log;
@@ -84,7 +96,10 @@ final class ReferencePurger {
     }
     long millis = fleet.retention().factsMillis().getAsLong();
     askCatalog(fleet, millis);
-    if (underWay == null) {
+    if (ticksLeftForTail > 0 && tail.isReporting()) {
+      ticksLeftForTail--;
+    } else if (underWay == null) {
+      ticksLeftForTail = 0;
       begin(fleet.retention().purgedThrough(), millis);
     } else if (underWay.mayEndARow() && !fleet.retention().hasEndedRows()) {
       reaper.propose(new Change.ReportEndedRows(), 1);
@@ -93,6 +108,7 @@ final class ReferencePurger {
       lead.append(List.of(underWay.expiry()));
       underWay = null;
       isExpiring = true;
+      ticksLeftForTail = TICKS_FOR_TAIL;
       lead.whenCommitted(() -> isExpiring = false);
     }
   }

@@ -85,6 +85,11 @@ final class TailReporter {
     }
   }
 
+  /** Whether the catalog is about to get the end of the log, unless more is written meanwhile. */
+  boolean isReporting() {
+    return reporting;
+  }
+
   private void reportIfStillAt(long committed) {
     reporting = false;
     if (log.committed() != committed) {

@@ -207,15 +207,16 @@ final class KafkaSource {
       if (!hasLoaded && terms.closes == Closes.NONE && !terms.references.isEmpty()) {
         // The topic as it was at the start is the first snapshot, before which the clock closes
         // nothing.
-        DepotRetries.run(
-            () ->
-                depot
-                    .source()
-                    .closeThrough(
-                        ReferenceClient.BEGINNING,
-                        terms.references,
-                        progress.reliedOn(progress.partitions())));
-        hasLoaded = true;
+        // Another source's claim may hold that close back, and later be withdrawn.
+        var after = progress.reliedOn(progress.partitions());
+        hasLoaded =
+            DepotRetries.get(
+                    () ->
+                        depot
+                            .source()
+                            .closeThrough(
+                                ReferenceClient.BEGINNING, terms.references, after, List.of()))
+                >= ReferenceClient.BEGINNING;
       }
       close(survey);
       survey = null;

@@ -266,18 +266,27 @@ final class LeaderLogs {
 
   private Map<TopicPartition, Long> offsets(
       Node leader, ListOffsetsRequest.Builder request, List<View> views, long timestamp) {
-    if (views.isEmpty()) {
-      return Map.of();
-    }
+    var epochs = new HashMap<TopicPartition, Optional<Integer>>();
+    views.forEach(view -> epochs.put(view.state.topicPartition, view.state.leaderEpoch));
+    return views.isEmpty() ? Map.of() : offsets(brokers, leader, request, epochs, timestamp);
+  }
+
+  /** It throws unless the broker leads each partition in that epoch. */
+  static Map<TopicPartition, Long> offsets(
+      Brokers brokers,
+      Node leader,
+      ListOffsetsRequest.Builder request,
+      Map<TopicPartition, Optional<Integer>> epochs,
+      long timestamp) {
     var asked = new HashMap<TopicPartition, ListOffsetsPartition>();
-    for (View view : views) {
-      asked.put(
-          view.state.topicPartition,
-          new ListOffsetsPartition()
-              .setPartitionIndex(view.state.partition())
-              .setCurrentLeaderEpoch(view.state.leaderEpoch.orElse(-1))
-              .setTimestamp(timestamp));
-    }
+    epochs.forEach(
+        (partition, epoch) ->
+            asked.put(
+                partition,
+                new ListOffsetsPartition()
+                    .setPartitionIndex(partition.partition())
+                    .setCurrentLeaderEpoch(epoch.orElse(-1))
+                    .setTimestamp(timestamp)));
     request.setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(asked));
     var offsets = new HashMap<TopicPartition, Long>();
     for (var topic : ((ListOffsetsResponse) brokers.ask(leader, request)).topics()) {

@@ -2,7 +2,6 @@ package dev.tallymark.connect;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -11,7 +10,9 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -42,9 +43,23 @@ final class PartitionMerge {
     return records == null ? OptionalLong.empty() : OptionalLong.of(records.getFirst().offset());
   }
 
-  /** Those of one topic's records that no record which is still in Kafka can come before. */
+  /**
+   * Those of one topic's records that no record which is still in Kafka can come before.
+   *
+   * @param endsNow asks Kafka. An end from before the held records were fetched would not do, and a
+   *     consumer's own idea of its lag may be that old.
+   * @param position of the first record that has not been fetched
+   */
   List<ConsumerRecord<byte[], byte[]>> take(
-      Collection<TopicPartition> partitions, Predicate<TopicPartition> hasMoreInKafka) {
+      List<TopicPartition> partitions,
+      Function<List<TopicPartition>, Map<TopicPartition, Long>> endsNow,
+      ToLongFunction<TopicPartition> position) {
+    if (partitions.stream().noneMatch(held::containsKey)) {
+      return List.of();
+    }
+    Map<TopicPartition, Long> ends = partitions.size() > 1 ? endsNow.apply(partitions) : Map.of();
+    Predicate<TopicPartition> hasMoreInKafka =
+        partition -> position.applyAsLong(partition) < ends.getOrDefault(partition, Long.MAX_VALUE);
     var taken = new ArrayList<ConsumerRecord<byte[], byte[]>>();
     var heads =
         new PriorityQueue<Deque<ConsumerRecord<byte[], byte[]>>>(

@@ -271,8 +271,7 @@ final class Partitions {
       if (feeds.has(topic)) {
         List<TopicPartition> own = known.stream().filter(it -> it.topic().equals(topic)).toList();
         own.forEach(partition -> merge.add(partition, fetched.records(partition)));
-        byTopic.put(
-            topic, merge.take(own, partition -> consumer.currentLag(partition).orElse(1) > 0));
+        byTopic.put(topic, merge.take(own, trails::endsNow, consumer::position));
       } else {
         byTopic.put(topic, fetched.records(topic));
       }

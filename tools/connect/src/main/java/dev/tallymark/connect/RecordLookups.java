@@ -6,13 +6,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
@@ -21,7 +21,6 @@ import org.apache.kafka.common.record.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.apache.kafka.common.utils.Utils;
@@ -31,7 +30,7 @@ final class RecordLookups {
   sealed interface Found {}
 
   /** It may be of an aborted transaction, or a transaction's end. */
-  record Present(int epoch, int checksum) implements Found {}
+  record Present(int epoch, int checksum, long timestamp) implements Found {}
 
   /** Retention or compaction has deleted it, and all others from there to {@code next}. */
   record Deleted(long next) implements Found {}
@@ -142,25 +141,33 @@ final class RecordLookups {
         byte[] value = Utils.toNullableArray(record.value());
         found =
             new Present(
-                epoch, Trail.checksum(epoch, record.timestamp(), key, value, record.headers()));
+                epoch,
+                Trail.checksum(epoch, record.timestamp(), key, value, record.headers()),
+                record.timestamp());
       }
     }
     return found;
   }
 
   private long startOf(TopicPartition partition) {
-    var asked =
-        new ListOffsetsPartition()
-            .setPartitionIndex(partition.partition())
-            .setCurrentLeaderEpoch(endOf(partition).epoch().orElse(-1))
-            .setTimestamp(ListOffsetsRequest.EARLIEST_TIMESTAMP);
-    var request =
-        ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
-            .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(Map.of(partition, asked)));
-    var reply = (ListOffsetsResponse) brokers.ask(endOf(partition).leader(), request);
-    var found = reply.topics().getFirst().partitions().getFirst();
-    Errors.forCode(found.errorCode()).maybeThrow();
-    return found.offset();
+    return requireNonNull(
+        offsets(List.of(partition), ListOffsetsRequest.EARLIEST_TIMESTAMP).get(partition));
+  }
+
+  /** One call to each leader. */
+  Map<TopicPartition, Long> offsets(List<TopicPartition> partitions, long timestamp) {
+    var found = new HashMap<TopicPartition, Long>();
+    partitions.stream()
+        .collect(Collectors.groupingBy(partition -> endOf(partition).leader()))
+        .forEach(
+            (leader, led) -> {
+              var epochs = new HashMap<TopicPartition, Optional<Integer>>();
+              led.forEach(partition -> epochs.put(partition, endOf(partition).epoch()));
+              var request =
+                  ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED);
+              found.putAll(LeaderLogs.offsets(brokers, leader, request, epochs, timestamp));
+            });
+    return found;
   }
 
   /** Where the first later epoch begins, or {@code Long.MAX_VALUE} if none is known to. */

@@ -9,7 +9,9 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param prints the latest first
  * @param reigns of the first record that was read from each of the last few leaders, in that order
+ * @param newest the latest timestamp of all records that were read, if it notes reigns
  */
-record Trail(List<Print> prints, List<Print> reigns) {
+record Trail(List<Print> prints, List<Print> reigns, OptionalLong newest) {
   record Print(long offset, int checksum) {}
 
   /** So at most this many times the lost records are read again. */
@@ -36,7 +39,7 @@ record Trail(List<Print> prints, List<Print> reigns) {
   private static final int MOST_REIGNS = 4;
 
   Trail(List<Print> prints) {
-    this(prints, List.of());
+    this(prints, List.of(), OptionalLong.empty());
   }
 
   static int checksum(
@@ -72,7 +75,8 @@ record Trail(List<Print> prints, List<Print> reigns) {
   Trail before(long offset) {
     return new Trail(
         prints.stream().filter(it -> it.offset < offset).toList(),
-        reigns.stream().filter(it -> it.offset < offset).toList());
+        reigns.stream().filter(it -> it.offset < offset).toList(),
+        newest);
   }
 
   /** All its prints, the latest first. */
@@ -93,13 +97,17 @@ record Trail(List<Print> prints, List<Print> reigns) {
         all.addFirst(printOf(record));
       }
     }
-    return new Trail(prints, List.copyOf(all.subList(0, Math.min(all.size(), MOST_REIGNS))));
+    return new Trail(
+        prints,
+        List.copyOf(all.subList(0, Math.min(all.size(), MOST_REIGNS))),
+        LongStream.concat(newest.stream(), records.stream().mapToLong(ConsumerRecord::timestamp))
+            .max());
   }
 
   Trail then(Print next, long logStart) {
     var longer = new ArrayList<>(prints);
     longer.addFirst(next);
-    return new Trail(longer, reigns).then(List.of(), logStart);
+    return new Trail(longer, reigns, newest).then(List.of(), logStart);
   }
 
   /**
@@ -123,11 +131,14 @@ record Trail(List<Print> prints, List<Print> reigns) {
         farthestNext = end - SPACING * (end - kept.getLast().offset);
       }
     }
-    return new Trail(kept, reigns);
+    return new Trail(kept, reigns, newest);
   }
 
   /** Depots store this form, so every later release must parse it. */
   String text() {
+    if (newest.isPresent()) {
+      return textOf(prints) + "." + textOf(reigns) + "." + newest.getAsLong();
+    }
     return textOf(prints) + (reigns.isEmpty() ? "" : "." + textOf(reigns));
   }
 
@@ -143,20 +154,23 @@ record Trail(List<Print> prints, List<Print> reigns) {
   }
 
   static Trail parse(String text) {
-    String[] parts = text.split("\\.", 2);
-    return new Trail(printsIn(parts[0]), parts.length == 1 ? List.of() : printsIn(parts[1]));
+    String[] parts = text.split("\\.", 3);
+    try {
+      return new Trail(
+          printsIn(parts[0]),
+          parts.length < 2 ? List.of() : printsIn(parts[1]),
+          parts.length < 3 ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(parts[2])));
+    } catch (IllegalArgumentException | BufferUnderflowException _) {
+      throw new Stop("Another program has written this group's offsets at the depot. Reset them.");
+    }
   }
 
   private static List<Print> printsIn(String text) {
     var prints = new ArrayList<Print>();
-    try {
-      ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(text));
-      for (long offset = 0; bytes.hasRemaining(); ) {
-        offset += ByteUtils.readVarlong(bytes);
-        prints.add(new Print(offset, bytes.getInt()));
-      }
-    } catch (IllegalArgumentException | BufferUnderflowException _) {
-      throw new Stop("Another program has written this group's offsets at the depot. Reset them.");
+    ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(text));
+    for (long offset = 0; bytes.hasRemaining(); ) {
+      offset += ByteUtils.readVarlong(bytes);
+      prints.add(new Print(offset, bytes.getInt()));
     }
     return prints;
   }

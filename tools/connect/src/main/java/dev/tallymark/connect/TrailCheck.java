@@ -9,6 +9,7 @@ import dev.tallymark.connect.RecordLookups.Present;
 import dev.tallymark.connect.Trail.Print;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +22,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NetworkException;
 import org.apache.kafka.common.errors.OffsetNotAvailableException;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** Tells by their {@link Trail}s whether offsets are still those of the logs that Kafka has. */
 final class TrailCheck {
@@ -130,6 +132,13 @@ final class TrailCheck {
     }
   }
 
+  /**
+   * Where these partitions end now, past open transactions, by their leaders at the last survey.
+   */
+  Map<TopicPartition, Long> endsNow(List<TopicPartition> partitions) {
+    return logs.offsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
+  }
+
   private static boolean is(Print print, Found found) {
     return found instanceof Present record && record.checksum() == print.checksum();
   }
@@ -164,7 +173,7 @@ final class TrailCheck {
       if (feedsAReference.test(partition.topic())
           && (found instanceof Deleted || is(print, found))) {
         int epoch = found instanceof Present record ? record.epoch() : place.epoch();
-        return firstNewChange(partition, print, epoch, firstLost);
+        return firstNewChange(partition, Trail.parse(place.trail()), print, epoch, firstLost);
       }
       if (found instanceof Deleted(long next) && byEpoch <= firstLost) {
         return Math.min(byEpoch, next);
@@ -187,19 +196,26 @@ final class TrailCheck {
    * twice would undo those that followed it, and that Kafka has lost. So only the end of a reign
    * can say where. If the reign goes on, the log was rewritten within it.
    */
-  private long firstNewChange(TopicPartition partition, Print kept, int epoch, long firstLost) {
+  private long firstNewChange(
+      TopicPartition partition, Trail trail, Print kept, int epoch, long firstLost) {
     long next = kept.offset() + 1;
     long end = logs.endOfEpoch(partition, epoch);
-    if (end <= firstLost) {
+    if (end <= firstLost && (end <= next || mayHaveBeenRead(partition, end - 1, trail))) {
       return end;
     }
-    long doubtfulUntil = Math.min(firstLost, logs.endOf(partition).written());
+    long doubtfulUntil = Math.min(Math.min(end, firstLost), logs.endOf(partition).written());
     if (doubtfulUntil == next) {
       return next;
     }
     throw new Stop(
         "%s was rewritten from somewhere between the offsets %d and %d, as after a rollback, so changes would be lost or undone. Reset the group's offsets to the latest. Then give the reference a snapshot of the whole table."
             .formatted(partition, next, doubtfulUntil));
+  }
+
+  /** A reign may also have ended after its log was rolled back, and had taken new records. */
+  private boolean mayHaveBeenRead(TopicPartition partition, long offset, Trail trail) {
+    return !(logs.at(partition, offset) instanceof Present record)
+        || record.timestamp() <= trail.newest().orElse(Long.MAX_VALUE);
   }
 
   /**
@@ -218,7 +234,7 @@ final class TrailCheck {
               Offset from = requireNonNull(places.get(partition));
               long to = requireNonNull(positions.get(partition));
               if (!(found instanceof RecordLookups.BeyondTheEnd)) {
-                Present last = found instanceof Present it ? it : new Present(from.epoch(), 0);
+                Present last = found instanceof Present it ? it : new Present(from.epoch(), 0, 0);
                 Trail trail =
                     Trail.parse(from.trail())
                         .then(new Print(to - 1, last.checksum()), logs.endOf(partition).start());

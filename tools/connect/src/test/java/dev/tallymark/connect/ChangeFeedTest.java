@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -112,14 +113,15 @@ class ChangeFeedTest {
     var merge = new PartitionMerge();
     var added = new TopicPartition("t", 1);
     List<TopicPartition> both = List.of(PARTITION, added);
+    Map<TopicPartition, Long> ends = Map.of(PARTITION, 3L, added, 2L);
     merge.add(added, List.of(writtenAt(1, 30), writtenAt(1, 5)));
-    assertThat(merge.take(both, PARTITION::equals)).isEmpty();
+    assertThat(merge.take(both, _ -> ends, it -> it.equals(added) ? 2 : 0)).isEmpty();
     merge.add(PARTITION, List.of(writtenAt(0, 10)));
-    assertThat(merge.take(both, PARTITION::equals))
+    assertThat(merge.take(both, _ -> ends, it -> it.equals(added) ? 2 : 1))
         .extracting(ConsumerRecord::timestamp)
         .containsExactly(10L);
     merge.add(PARTITION, List.of(writtenAt(0, 20), writtenAt(0, 40)));
-    assertThat(merge.take(both, _ -> false))
+    assertThat(merge.take(both, _ -> ends, _ -> 3))
         .extracting(ConsumerRecord::timestamp)
         .containsExactly(20L, 30L, 5L, 40L);
   }

@@ -35,6 +35,8 @@ class UncleanElectionTest {
   private static final TopicPartition PARTITION = new TopicPartition("t", 0);
   private static final long READ = 400;
 
+  private long newRecordsAreLaterBy = READ;
+
   @Test
   void itGoesOnWithTheFirstNewRecord() {
     for (long kept = 1; kept < READ; kept += 7) {
@@ -66,16 +68,44 @@ class UncleanElectionTest {
   }
 
   @Test
+  void norIfTheLeaderChangesAfterARollback() {
+    for (long kept = 1; kept < READ - 20; kept += 7) {
+      long elected = kept + 20;
+      try {
+        assertThat(offsetToReadFrom(_ -> 0, at -> at < elected ? 0 : 1, kept, 1, READ))
+            .isEqualTo(kept);
+      } catch (Stop stop) {
+        assertThat(stop).hasMessageContaining("snapshot");
+      }
+    }
+  }
+
+  @Test
+  @KnownBug("the first record that is read")
+  void evenIfTheNewRecordsHaveOldTimestamps() {
+    newRecordsAreLaterBy = 0;
+
+    assertThat(offsetToReadFrom(_ -> 0, at -> at < 52 ? 0 : 1, 50, 1, READ))
+        .as("the first record that is read")
+        .isEqualTo(50);
+  }
+
+  @Test
   void andGoesOnIfNoRecordFollowsOneThatItKnows() {
     assertThat(offsetToReadFrom(_ -> 0, 1, 0, 1)).isEqualTo(1);
   }
 
-  private static long offsetToReadFrom(LongToIntFunction epochs, long kept, int newEpoch) {
+  private long offsetToReadFrom(LongToIntFunction epochs, long kept, int newEpoch) {
     return offsetToReadFrom(epochs, kept, newEpoch, READ);
   }
 
-  private static long offsetToReadFrom(
-      LongToIntFunction epochs, long kept, int newEpoch, long length) {
+  private long offsetToReadFrom(LongToIntFunction epochs, long kept, int newEpoch, long length) {
+    return offsetToReadFrom(
+        epochs, at -> at < kept ? epochs.applyAsInt(at) : newEpoch, kept, newEpoch, length);
+  }
+
+  private long offsetToReadFrom(
+      LongToIntFunction epochs, LongToIntFunction now, long kept, int newEpoch, long length) {
     List<ConsumerRecord<byte[], byte[]>> read =
         LongStream.range(0, READ)
             .mapToObj(
@@ -94,7 +124,6 @@ class UncleanElectionTest {
                         Optional.of(epochs.applyAsInt(at))))
             .toList();
     Trail trail = new Trail(List.of()).then(read, 0).notingReigns(-1, read);
-    LongToIntFunction now = at -> at < kept ? epochs.applyAsInt(at) : newEpoch;
     var check =
         new TrailCheck(
             (_, request) -> reply(request, now, kept, length), () -> 1, _ -> {}, _ -> true);
@@ -105,7 +134,7 @@ class UncleanElectionTest {
     return check.setBacks(Map.of(PARTITION, place)).getOrDefault(PARTITION, place).offset();
   }
 
-  private static AbstractResponse reply(
+  private AbstractResponse reply(
       AbstractRequest.Builder<?> builder, LongToIntFunction epochs, long kept, long length) {
     AbstractRequest request = builder.build();
     if (request instanceof OffsetsForLeaderEpochRequest asked) {
@@ -121,7 +150,9 @@ class UncleanElectionTest {
     }
     long at =
         ((FetchRequest) request).data().topics().getFirst().partitions().getFirst().fetchOffset();
-    var record = new SimpleRecord(at, new byte[] {(byte) (at < kept ? 0 : 1)});
+    var record =
+        new SimpleRecord(
+            at < kept ? at : newRecordsAreLaterBy + at, new byte[] {(byte) (at < kept ? 0 : 1)});
     var found =
         new FetchResponseData.PartitionData()
             .setRecords(

@@ -179,6 +179,19 @@ public final class ReferenceIndex {
         .findFirst();
   }
 
+  boolean hasMarks(int stream) {
+    byte[] all = IndexKeys.REFERENCE_REQUESTS.key(stream).toBytes();
+    return !disk.scan(all, Space.after(all), 1, 1).isEmpty();
+  }
+
+  /** That of a first snapshot's row is only in the row. */
+  boolean hasMark(int stream, byte[] key, long mark) {
+    return disk.get(requestKey(stream, key, mark)) != null
+        || find(stream, key, Reference.BEGINNING)
+            .filter(first -> streams.referenceRows(stream).apply(first).request() == mark)
+            .isPresent();
+  }
+
   /** {@code earlier} is how many changes the stream had before these. */
   void add(int stream, List<byte[]> rows, long earlier, Batch batch) {
     forEachItem(stream, rows, earlier, Time.NEVER, batch::put);
@@ -304,7 +317,9 @@ public final class ReferenceIndex {
   }
 
   private static void delete(int stream, ReferenceRow row, Batch batch) {
-    batch.delete(rowKey(stream, row.key(), row.clock())).delete(requestKey(stream, row));
+    batch
+        .delete(rowKey(stream, row.key(), row.clock()))
+        .delete(requestKey(stream, row.key(), row.request()));
   }
 
   private List<Disk.Item> unpurged(int stream, long through, int most) {
@@ -355,8 +370,8 @@ public final class ReferenceIndex {
   }
 
   /** An index of formats 10 or earlier has such an item for each stamped row. It names the key. */
-  private static byte[] requestKey(int stream, ReferenceRow row) {
-    return IndexKeys.REFERENCE_REQUESTS.key(stream).bytes(row.key()).fixed(row.request()).toBytes();
+  private static byte[] requestKey(int stream, byte[] key, long mark) {
+    return IndexKeys.REFERENCE_REQUESTS.key(stream).bytes(key).fixed(mark).toBytes();
   }
 
   private static Out countPrefix(int stream, long clock) {

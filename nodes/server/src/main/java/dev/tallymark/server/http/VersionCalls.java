@@ -337,10 +337,13 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
               .setAll(ModuleCalls.sourceAndImports(version.source()))
               .put("diff", before.map(old -> diff(old, version)).orElse(""));
       json.set("divided_at", Json.tree(version.handover().dividedAt()));
+      long from = version.number() == 1 ? program.requestedStart().start() : version.from();
       ObjectNode tables = json.putObject("tables");
       version
           .tables()
-          .forEach((name, table) -> tables.put(name, numberOf(table, version, revisions)));
+          .forEach(
+              (name, table) ->
+                  tables.put(name, numberOf(table, Math.max(from, version.from()), revisions)));
       before = Optional.of(version);
     }
     return body;
@@ -353,9 +356,9 @@ record VersionCalls(Supervisor<Tally> supervisor, Bodies bodies, ProgramCalls pr
   }
 
   /** The same rows may have been put several times. */
-  private static int numberOf(String table, ProgramVersion reader, Revisions revisions) {
+  private static int numberOf(String table, long from, Revisions revisions) {
     return revisions.tablesOf(RunScope.relationOf(table)).stream()
-        .filter(one -> one.rows().name().equals(table) && one.from() <= reader.from())
+        .filter(one -> one.rows().name().equals(table) && one.from() <= from)
         .mapToInt(StaticTable::version)
         .max()
         .orElse(1);

@@ -426,8 +426,11 @@ public final class Answers {
     return byOrigin;
   }
 
+  /** A state's tuple may hold for good, and a seal does not say which tuple it is of. */
   private boolean hasExpired(SealId id) {
-    return byOrigin.get(id.program()) instanceof AnswerLog log && log.hasExpired(id.stamp());
+    return byOrigin.get(id.program()) instanceof AnswerLog log
+        && log.hasExpired(id.stamp())
+        && !log.hasState();
   }
 
   private void attach(Deployment program) {
