@@ -1,6 +1,6 @@
 # W70: the console and `status` were green while no alert could come
 
-**Found by** an independent, model-written test of the console in a browser. It is fixed in part.
+**Found by** an independent, model-written test of the console in a browser.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
@@ -16,4 +16,17 @@ To judge every stream by the clock was the first idea. A Kafka source closes onl
 
 **Cost.** `status` is red while a fleet with programs awaits its history, or its Kafka source is stopped. So the upgrade now starts the connectors before it waits for `status`.
 
-**Still open.** A paused tally node stays "live" for 38 s. "Why?" on the complete alert takes a minute on busy cores (N64). Under a manual clock, "held back for" counts from the depot's last close. "Why not" takes a date for one instant, "Why?" prints a first snapshot's time as a number, one filter serves all outputs, and "Replace" is offered on another analyst's program.
+## A stop of any cause
+Each check above knows one cause, so a lane that stopped for another left all green, and a tally node's health named neither a silent depot nor a suspended program. `Standstill` now watches the effect: on a wall clock, a progress that has not moved for 20 s. It does so for each critical program, and for the normal lane as a whole, since one analyst's slow program is no outage. Health then has a warning, and `status` exits with 1. Watch does the same for its own program, for readers too. The status of health stays 200, since no other node would do better. `StandstillTest` failed without it.
+
+| smaller faults of the console | fix |
+| --- | --- |
+| A paused tally node stayed "live" for 38 s | The page had waited for comments every 15 s, and nodes send one every 5. It gives up after 12 s (`answers.test.ts`) |
+| "Why?" showed only "Loading…" for a minute | It says that it may take that long |
+| Under a manual clock, "held back for" counted from the last close | Nothing says when the wait began, so it says how long the close has stood still |
+| "Why not" took a date for one instant | It says so. A day's total has just such a time |
+| A first snapshot's time was printed as a number | "the beginning" |
+| One filter served all outputs | Each has its own |
+| "Replace" was offered on another analyst's program | The dialog says whose it is, and its button is off |
+
+The last six have no test. The list of versions that once closed by itself was not seen again.

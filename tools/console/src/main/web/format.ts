@@ -6,6 +6,8 @@ export const isForEver = (time: number | bigint | null) => time !== null && time
 export function time(value: number | bigint | null): string {
   if (value === null) return "never";
   if (isForEver(value)) return "for ever";
+  // The rows of a reference's first snapshot have this clock.
+  if (value <= -(2 ** 53)) return "the beginning";
   const date = new Date(Number(value));
   if (Number.isNaN(date.getTime())) return String(value);
   return date

@@ -35,6 +35,24 @@ async function follow(...connections: (string | Problem)[]) {
 
 afterEach(() => vi.useRealTimers());
 
+test("a node that has fallen silent is not live for long", async () => {
+  vi.useFakeTimers();
+  let [last, tries] = [NOTHING, 0];
+  const connect = ({ signal }: RequestInit) => {
+    const start = (stream: ReadableStreamDefaultController) =>
+      signal!.addEventListener("abort", () => stream.error(new Error("aborted")));
+    return tries++ > 0
+      ? new Promise<Response>(() => {})
+      : Promise.resolve(new Response(new ReadableStream({ start })));
+  };
+  const feed = new Feed(connect, (snapshot) => (last = snapshot));
+  await vi.advanceTimersByTimeAsync(10_500);
+  expect(last.link).toBe("live");
+  await vi.advanceTimersByTimeAsync(3_000);
+  expect(last.link).toBe("lost");
+  feed.stop();
+});
+
 test("a broken stream resumes at its cursor, and an answer that comes again is shown once", async () => {
   const first = `${answer(1)}event: progress\nid: c1\ndata: {"through":5}\n\n${answer(2)}`;
   expect(await follow(first, new Problem(503, ""), answer(2) + answer(3))).toMatchObject({

@@ -11,7 +11,7 @@ import { PrioritySelect } from "../ui/PrioritySelect";
 import { Notice } from "../ui/States";
 import { keepWarnings } from "./ChangeWarnings";
 
-export function useMayChange(program: Withheld) {
+export function useMayChange(program: { author: string }) {
   const me = useMe().data;
   return me?.role === "admin" || me?.name === program.author;
 }

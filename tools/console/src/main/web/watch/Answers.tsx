@@ -2,9 +2,10 @@ import { ChartColumn, Hourglass, Pause, Play, Stamp, Zap } from "lucide-react";
 import { useDeferredValue, useEffect, useMemo, useState } from "react";
 import { Link } from "wouter";
 import { programPath, request } from "../api/http";
+import { useSchema } from "../api/queries";
 import type { Program, Relation, Row } from "../api/types";
-import { count, need, some, time } from "../format";
-import { Badge, Filter, Tabs } from "../ui/Bits";
+import { count, duration, need, some, time } from "../format";
+import { Badge, Filter, Tabs, useSettled } from "../ui/Bits";
 import { Chart } from "../ui/Chart";
 import { rowColumns } from "../ui/rowColumns";
 import { Empty, Loading, Notice, Prose } from "../ui/States";
@@ -68,6 +69,15 @@ function useFeed(name: string): Snapshot {
   return snapshot;
 }
 
+const STANDSTILL_MS = 20_000;
+
+/** On a wall clock every progress moves with the closes, so this shows a stop of any cause. */
+function useStandstill(through: Snapshot["through"]): boolean {
+  const isDue = useSchema().data?.clock === "wall";
+  const settled = useSettled<typeof through | "unseen">(through, STANDSTILL_MS, "unseen");
+  return isDue && settled === through && (through ?? -Infinity) < Date.now();
+}
+
 /** Whether the feed lacks answers that the program already had when the page was opened. */
 function isLoading({ answers, dropped, through, expired }: Snapshot, atOpening: Program) {
   const [reached, goal] = [through ?? -Infinity, atOpening.through ?? -Infinity];
@@ -98,17 +108,19 @@ function Output({ program, relation }: { program: Program; relation: Relation })
   const { name } = program;
   const holdUp = useHoldUp(name);
   const live = useFeed(name);
+  const standsStill = useStandstill(live.through);
   const [atOpening] = useState(program);
   const whenLive = isLoading(live, atOpening)
     ? "loading"
-    : holdUp || program.suspended
+    : holdUp || standsStill || program.suspended
       ? "waiting"
       : "live";
   const link = live.link === "live" ? whenLive : live.link;
   const [paused, setPaused] = useState<Snapshot>();
   const { answers, through, dropped } = paused ?? live;
-  const filter = useStored(`filter.${name}`);
-  const setFilter = (text: string) => store(`filter.${name}`, text);
+  const filterKey = `filter.${name}.${relation.name}`;
+  const filter = useStored(filterKey);
+  const setFilter = (text: string) => store(filterKey, text);
   const [open, setOpen] = useState<Kept>();
   const [explained, setExplained] = useState<{ row?: Row }>();
   const [charted, setCharted] = useState(false);
@@ -162,6 +174,12 @@ function Output({ program, relation }: { program: Program; relation: Relation })
       )}
       {exporting.notice}
       {!program.suspended && <HoldUpNotice name={name} holdUp={holdUp} />}
+      {standsStill && link === "waiting" && !holdUp && !program.suspended && (
+        <Notice tone="warn">
+          Its progress has stood still for over {duration(STANDSTILL_MS)}, although no depot is
+          known to hold it back.
+        </Notice>
+      )}
       <div className="toolbar">
         <Filter label="Filter, as in depot=d007" value={filter} onChange={setFilter} />
         {paused ? <Badge tone="plain">paused, {count(unseen)} new</Badge> : LINKS[link]}

@@ -91,7 +91,15 @@ export function Explain(props: {
             ))}
           </div>
         )}
-        {why.isPending && <Loading />}
+        {!row && relation.columns.some(({ type }) => type === "time") && (
+          <small>A time is one instant here, so a date alone is its midnight in UTC.</small>
+        )}
+        {why.isPending && (
+          <>
+            <Loading />
+            <small>The rules run again over the facts, which can take a minute.</small>
+          </>
+        )}
         {why.error && <Notice tone="bad">{why.error.message}</Notice>}
         {why.data && <Verdict explanation={why.data} />}
       </div>

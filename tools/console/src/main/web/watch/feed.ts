@@ -7,8 +7,8 @@ export const MOST_KEPT = 100_000;
 const RETRY_MS = 1_000;
 const SHOW_MS = 150;
 
-/** A quiet stream has a comment every 15 s. */
-const SILENCE_MS = 40_000;
+/** A quiet stream has a comment after 10 s at most, and then every 5 s. */
+const SILENCE_MS = 12_000;
 
 export type Kept = Answer & { key: string };
 export type Snapshot = {

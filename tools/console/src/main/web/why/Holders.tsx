@@ -36,7 +36,10 @@ function useFleetHoldUp(
   const holders = ask && !failed ? holdersOf(waiting.data ?? [], fleet, schema) : [];
   const since = holders[0]?.since;
   if (holders.length > 0) {
-    return { holders, detail: since === undefined ? "" : `, for ${duration(fleet.now - since)}` };
+    // Under a manual clock nothing says when the wait began.
+    const what = schema.clock === "wall" ? "for" : "whose close has stood still for";
+    const detail = since === undefined ? "" : `, ${what} ${duration(fleet.now - since)}`;
+    return { holders, detail };
   }
   const stall = stallOf(fleet);
   if (stall) return { stall };

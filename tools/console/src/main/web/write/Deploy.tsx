@@ -8,6 +8,7 @@ import { groupsText, parseGroups, timeParameter } from "../typed";
 import { Dialog } from "../ui/Bits";
 import { PrioritySelect } from "../ui/PrioritySelect";
 import { Notice } from "../ui/States";
+import { useMayChange } from "../watch/Actions";
 import { keepWarnings } from "../watch/ChangeWarnings";
 import { CostEstimate } from "./CostEstimate";
 import { DeployOptions, type Options } from "./DeployOptions";
@@ -42,6 +43,7 @@ export function Deploy({
   const [options, setOptions] = useState<Options>({});
   const programs = usePrograms();
   const running = programs.data?.find((one) => one.name === name);
+  const isAnothers = !useMayChange(running ?? { author: "" }) && !!running;
   // It is read once, so that a replacement is refused if another has come between.
   const replaced = useQuery({
     queryKey: ["replaced", name],
@@ -112,7 +114,13 @@ export function Deploy({
           onChange={(event) => setName(event.target.value)}
         />
       </label>
-      {running && (
+      {isAnothers && (
+        <Notice tone="warn">
+          <b>{name}</b> is {running.author}’s program, and only they or the admin can replace it.
+          Choose another name.
+        </Notice>
+      )}
+      {running && !isAnothers && (
         <Notice tone="warn">
           <b>{name}</b> by {running.author} is running. Replace it, and this draft becomes its next
           version: its answers and subscribers stay. For a separate program, choose another name.
@@ -204,9 +212,9 @@ export function Deploy({
         </button>
         <button
           className="primary"
-          disabled={deploy.isPending || programs.isPending || replaced.isLoading}
+          disabled={deploy.isPending || programs.isPending || replaced.isLoading || isAnothers}
         >
-          {deploy.isPending ? "Deploying…" : running ? "Replace" : "Deploy"}
+          {deploy.isPending ? "Deploying…" : running && !isAnothers ? "Replace" : "Deploy"}
         </button>
       </footer>
     </Dialog>

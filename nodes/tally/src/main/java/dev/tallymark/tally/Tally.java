@@ -38,6 +38,9 @@ public interface Tally {
   /** Ends the reason of a node that still takes calls, although its health is bad. */
   String ISOLATED = ", so its subscribers may be getting nothing";
 
+  /** Is in the warning of a node whose answers have stopped. */
+  String STANDS_STILL = " has stood still for ";
+
   /** What a subscriber is told. {@code cursor} resumes after it, at any tally node. */
   sealed interface Event {
     /** Empty if the last one that was not is to be used. */

@@ -75,6 +75,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A tally node: a twin for each lane of the shards that the catalog places on it, and a copy of all
@@ -112,6 +113,7 @@ public final class TallyNode implements Tally {
   private final Witnesses witnesses;
   private final LostAdditions lostAdditions;
   private final Isolation isolation;
+  private final Standstill standstill;
   private final TwinConditions conditions;
   private final TwinStandby standby;
 
@@ -174,6 +176,7 @@ public final class TallyNode implements Tally {
     Consumer<Change> propose = change -> catalog.propose(change, _ -> {});
     var knownPoints = new KnownPoints(host.disk());
     var replies = new ReplyBundles(host.threads().start("replies"));
+    standstill = new Standstill(host.clock(), genesis);
     isolation = new Isolation(host.clock(), host.name());
     isolation.follow(catalog.current());
     inquiries = new Inquiries(host, catalog, this::askTwin);
@@ -246,7 +249,7 @@ public final class TallyNode implements Tally {
                 hosted.slots().values().stream().allMatch(shard -> shard.hasFollowed(version)))
         .start();
     standby = new TwinStandby(host, catalog, answers, conditions, sharesMachine);
-    endPreviousRuns();
+    lookAtPrograms();
     hosted.tellTwins(catalog.current());
     resharder.follow(catalog.current());
     catalog.watch(this::follow);
@@ -543,7 +546,12 @@ public final class TallyNode implements Tally {
 
   @Override
   public Optional<String> warning() {
-    return shardWarning().or(isolation::warning).or(standby::warning).or(resharder::warning);
+    return Stream.of(
+            shardWarning().or(isolation::warning).or(standby::warning).or(resharder::warning),
+            sites.silence(),
+            standstill.warning())
+        .flatMap(Optional::stream)
+        .reduce((one, other) -> one + " " + other);
   }
 
   private Optional<String> shardWarning() {
@@ -708,7 +716,12 @@ public final class TallyNode implements Tally {
     answers
         .caughtUpInNewLanes(mayDepotsBeOff)
         .forEach(id -> catalog.propose(new Change.EndPreviousRun(id), _ -> {}));
-    host.clock().after(LANE_CHANGE_MILLIS, this::endPreviousRuns);
+  }
+
+  private void lookAtPrograms() {
+    endPreviousRuns();
+    standstill.look(catalog.current(), answers::progress, answers.suspendedIds());
+    host.clock().after(LANE_CHANGE_MILLIS, this::lookAtPrograms);
   }
 
   /** With no progress, a program would give up its past. So it first gets what a peer has. */

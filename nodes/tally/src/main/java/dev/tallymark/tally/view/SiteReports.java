@@ -26,6 +26,9 @@ public final class SiteReports {
 
   private record Heard(SiteReport report, long steadyMillis, long wallMillis) {}
 
+  private static final int MOST_NAMED = 3;
+
+  private final long startedAt;
   private final Host host;
   private final Catalog catalog;
   private final Map<String, Heard> heard = new HashMap<>();
@@ -38,6 +41,7 @@ public final class SiteReports {
 
   public SiteReports(Host host, Catalog catalog) {
     this.host = host;
+    startedAt = host.clock().steadyMillis();
     this.catalog = catalog;
     host.network().listen(Topic.SITE, this::receive);
     host.network()
@@ -119,6 +123,29 @@ public final class SiteReports {
                     && heard.get(site.depot()) instanceof Heard last
                     && last.report.health().takesFacts()
                     && host.clock().steadyMillis() - last.steadyMillis < FRESH_MILLIS);
+  }
+
+  /** For people: the sites that should serve, and have sent no report for long. */
+  public Optional<String> silence() {
+    long now = host.clock().steadyMillis();
+    List<String> silent =
+        catalog.current().sites().values().stream()
+            .filter(site -> site.takesFacts() && !site.isClosedAheadOf(host.clock().wallMillis()))
+            .map(Site::depot)
+            .filter(
+                site ->
+                    now - (heard.get(site) instanceof Heard last ? last.steadyMillis : startedAt)
+                        >= FRESH_MILLIS)
+            .toList();
+    return Optional.of(
+            "Nothing is heard from %s%s, so the answers that need %s wait."
+                .formatted(
+                    String.join(", ", silent.stream().limit(MOST_NAMED).toList()),
+                    silent.size() > MOST_NAMED
+                        ? " and " + (silent.size() - MOST_NAMED) + " more"
+                        : "",
+                    silent.size() == 1 ? "it" : "them"))
+        .filter(_ -> !silent.isEmpty());
   }
 
   private Optional<SiteTrouble> troubleAt(Site site) {

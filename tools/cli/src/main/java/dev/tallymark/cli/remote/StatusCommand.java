@@ -124,6 +124,7 @@ public final class StatusCommand extends RemoteCommand {
             && report.path("takes_no_facts").isEmpty()
             && report.path("silent").isEmpty()
             && report.path("overdue").isEmpty()
+            && nodes.stream().noneMatch(StatusCommand::standsStill)
             && nodes.stream().allMatch(fine);
     show(
         report.put("healthy", well),
@@ -268,6 +269,10 @@ public final class StatusCommand extends RemoteCommand {
   /** The last tally node that runs can still tell of the fleet. */
   private static boolean isIsolated(JsonNode node) {
     return node.path("reason").asString("").contains(Tally.ISOLATED);
+  }
+
+  private static boolean standsStill(JsonNode node) {
+    return node.path("warning").asString("").contains(Tally.STANDS_STILL);
   }
 
   private static boolean serves(JsonNode node) {

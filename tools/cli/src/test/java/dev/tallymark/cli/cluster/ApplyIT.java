@@ -103,6 +103,16 @@ class ApplyIT {
       // Another version, with the same text.
       cluster.closeAll(10);
       tally.as(cluster.adminToken()).insist("PUT", "/v1/statics/region", "d000\tmoved\n").is(200);
+      String regions = ".decl o(d: symbol) .output o o(d) :- scan{depot: d}, region(d, _).";
+      tally.insist("PUT", "/v1/programs/after?start=1000", regions).is(201);
+      assertThat(
+              tally
+                  .get("/v1/programs/after/versions")
+                  .json()
+                  .at("/versions/0/tables/region")
+                  .asInt())
+          .isEqualTo(2);
+      tally.insist("DELETE", "/v1/programs/after", "");
       Files.writeString(folder.resolve("top.dl"), top + " // a remark");
       assertThat(planAndApply(cluster, folder, 0, "--no-handover"))
           .containsExactly(
