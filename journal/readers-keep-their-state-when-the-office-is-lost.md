@@ -20,6 +20,8 @@ We had thought that the twin must wait for the snapshot, to delete only the keys
 
 A twin with another count, or with rows beyond its close, is refused as before and copies its partner. If no twin has the last close that a tally node remembers, the new log leaves out an era of positions (`LostLog`), and none goes on.
 
+**A regression.** An independent, model-written attack killed the tally nodes together with the office, while one reference was closed further than another. The twins came back with older closes, and the furthest still matched what their nodes remembered. So the other reference's close was taken back, and 7 of 22 bookings got a second row. The twins must now also be at the furthest position that any node remembers.
+
 **A wrong guess.** The office was meant to learn the twins' closes by greeting them. It never had: a twin whose flow is still open only acknowledges a greeting. It now ends that flow first, as a restored site does.
 
 ## What it gains and costs

@@ -172,6 +172,32 @@ class LostOfficeTest {
   }
 
   @Test
+  void aCloseThatNoCheckpointHasIsNotTakenBack() {
+    Deployment tiers = fleet.deploy("tiers", TIERS);
+    List<Integer> other = List.of(OfficeFleet.SCHEMA.streamNumber("person"));
+    fleet.close(5_000, "d000", "d001", OFFICE);
+    fleet.call(OFFICE, (node, done) -> node.close(50_000, other, done));
+    fleet.send("booked", "p", "d000", 7_000L, "ann");
+    rest();
+    // The twins take turns to save, just after every fifth second.
+    fleet.nodes.world.run(7_000 - Math.floorMod(fleet.nodes.world.wallMillis(), 5_000));
+    fleet.close(10_000, OFFICE);
+    fleet.nodes.world.run(300);
+    assertThat(fleet.answers("t0", tiers)).hasSize(1);
+    List<String> tallies = List.of("t0", "t1", "t2");
+    site(OFFICE).forEach(member -> fleet.nodes.member(member).crash());
+    tallies.forEach(node -> fleet.nodes.tally(node).crash());
+    tallies.forEach(node -> fleet.nodes.tally(node).start());
+    lose(null);
+    acceptLoss(List.of("office-a"));
+    new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
+    fleet.close(60_000, "d000", "d001", OFFICE);
+    rest();
+
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "gold"));
+  }
+
+  @Test
   void aKeyThatTheSnapshotLacksIsDeleted() {
     Deployment tiers = fleet.deploy("tiers", TIERS);
     fleet.close(10_000, "d000", "d001", OFFICE);

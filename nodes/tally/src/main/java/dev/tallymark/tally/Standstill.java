@@ -82,7 +82,7 @@ final class Standstill {
                   (isCritical ? criticalMillis : normalMillis) / 1_000));
     }
     return Optional.of(
-            "%d %s suspended. `tallymark status` says why."
+            "%d %s suspended. `tallymark programs` says why."
                 .formatted(suspended, suspended == 1 ? "program is" : "programs are"))
         .filter(_ -> suspended > 0);
   }

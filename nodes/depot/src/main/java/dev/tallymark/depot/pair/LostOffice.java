@@ -162,8 +162,11 @@ final class LostOffice {
     return replies.values().stream().mapToLong(SeenPoints::horizon).max().orElseThrow();
   }
 
+  /** A twin that has started again has its checkpoint's closes, and its node remembers more. */
   private boolean twinsHaveTheLastClose() {
-    return twins.marks().stream().anyMatch(mark -> mark.through() == furthestClose());
+    return replies.values().stream()
+            .allMatch(it -> it.of(self.depot).position() <= twins.position())
+        && twins.marks().stream().anyMatch(mark -> mark.through() == furthestClose());
   }
 
   /** If no twin says which reference was closed furthest, it may be any. */

@@ -3,6 +3,7 @@ package dev.tallymark.server.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.fleet.Bearer;
 import dev.tallymark.node.fleet.Blinding;
@@ -47,7 +48,7 @@ public record FleetConfig(
     List<List<String>> shards,
     Optional<Endpoint> proxy,
     List<Endpoint> nodes,
-    Retention retention,
+    @JsonIncludeProperties({"factsMillis", "answersMillis", "expiredThrough"}) Retention retention,
     Optional<String> blindingFingerprint,
     NodeChanges changes,
     Optional<FoundingDigests> foundingDigests,
@@ -56,6 +57,8 @@ public record FleetConfig(
   /** A file from before nodes could be removed or moved has no changes. */
   public FleetConfig {
     changes = Objects.requireNonNullElse(changes, NodeChanges.NONE);
+    // What the file lacks has been read as 0, and nothing has expired at the founding.
+    retention = Retention.FOR_EVER.keeping(retention.factsMillis(), retention.answersMillis());
   }
 
   /** Tells this fleet from any other, even one that the same script has set up. */

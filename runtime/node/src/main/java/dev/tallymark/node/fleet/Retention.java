@@ -160,7 +160,6 @@ public record Retention(
   public void write(Out out) {
     out.natural(factsMillis.orElse(0)).natural(answersMillis.orElse(0)).signed(expiredThrough);
     if (purgedThrough > expiredThrough || hasEndedRows || !reports.equals(PurgeReports.NONE)) {
-
       reports.write(out.signed(purgedThrough).flag(hasEndedRows));
     }
   }
