@@ -69,11 +69,23 @@ final class Expiries {
     }
     long newest = gone.stream().mapToLong(Fact::clock).max().orElse(Time.NEVER);
     for (Deployment program : fleet.runs().toList()) {
-      if (!gone.isEmpty() && program.since() <= newest && program.quotas() > 0) {
+      if (!gone.isEmpty()
+          && program.since() <= newest
+          && program.quotas() > 0
+          && !hasMissedASite(program)) {
         IntStream.range(0, fleet.shardsOf(program.generation()).size())
             .forEach(shard -> checkSaved(depot.name(), expiry.start(), program, shard));
       }
     }
+  }
+
+  /** A suspended run holds no fact back. */
+  private boolean hasMissedASite(Deployment run) {
+    return run.id() != run.origin()
+        && cluster.readsWrittenOffFacts(run.origin(), run.since())
+        && cluster.tallies().stream()
+            .filter(Machine::isUp)
+            .anyMatch(machine -> machine.node().tally().suspended(run).isPresent());
   }
 
   private void checkSaved(String depot, long position, Deployment program, int shard) {

@@ -218,6 +218,7 @@ final class Judge {
         .filter(
             run ->
                 (run.id() <= lostByVersion && !runsAtEveryNode(run))
+                    || (hasMissedASite && run.isStranded())
                     || !WrittenOffSites.of(fleet).forgottenBy(run).isEmpty())
         .filter(
             run ->

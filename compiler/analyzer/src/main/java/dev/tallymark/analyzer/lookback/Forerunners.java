@@ -105,7 +105,7 @@ public final class Forerunners {
             Version.of(rules, old, Time.NEVER), Version.of(rules, own.tables()), tables, at));
   }
 
-  /** How much further back than the version itself a guard against other tables may read. */
+  /** How far from its own a day may lie that a guard against other tables reads, or 0. */
   public static long lookBackOfGuards(VersionRules version, long at, TableReader tables) {
     if (!SameRules.mayHaveTotals(version.rules())) {
       return 0;

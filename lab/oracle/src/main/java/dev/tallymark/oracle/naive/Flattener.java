@@ -168,7 +168,10 @@ final class Flattener {
     var arguments = new ArrayList<String>();
     for (String column : declared) {
       int position = given.indexOf(column);
-      arguments.add(position < 0 ? WILDCARD + names++ : name(atom.arguments().get(position), body));
+      arguments.add(
+          position < 0 || position >= atom.arguments().size()
+              ? WILDCARD + names++
+              : name(atom.arguments().get(position), body));
     }
     return arguments;
   }

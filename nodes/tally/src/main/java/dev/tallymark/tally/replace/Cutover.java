@@ -150,6 +150,9 @@ final class Cutover {
   /** The fleet chooses a time at which these begin. */
   private List<LongerWindow> longerWindows = List.of();
 
+  /** A time that the fleet has chosen in vain. The version in force then gives the windows. */
+  private long tooEarly = Time.NEVER;
+
   private int attempts;
   private boolean isRehearsal;
 
@@ -228,7 +231,7 @@ final class Cutover {
     List<Deployment> candidates = revision.candidates(fleet);
     Fleet basis = fleet;
     long reached =
-        candidates.stream().mapToLong(context.answers::highWater).reduce(Time.NEVER, Math::max);
+        candidates.stream().mapToLong(context.answers::highWater).reduce(tooEarly, Math::max);
     context.workers.map(
         candidates,
         one ->
@@ -236,7 +239,7 @@ final class Cutover {
                 one,
                 revision.concerns(one, planner),
                 revision.objection(one, planner),
-                longerWindows(one, reached, basis)),
+                revision.longerWindows(one, reached, basis, planner)),
         findings -> {
           longerWindows = findings.stream().flatMap(one -> one.longerWindows.stream()).toList();
           var objections = new TreeMap<String, String>();
@@ -251,19 +254,6 @@ final class Cutover {
             finish(new ReplaceOutcome.CannotStart(objections));
           }
         });
-  }
-
-  /** A time that is put off for them may fall into a later version, which has other windows. */
-  private List<LongerWindow> longerWindows(Deployment program, long reached, Fleet basis) {
-    var found = new ArrayList<>(revision.longerWindows(program, reached, basis, planner));
-    for (ProgramVersion version : program.history()) {
-      if (reached != Time.NEVER
-          && reached <= version.from()
-          && version.from() <= LongerWindow.firstOfAll(found, reached).orElse(reached)) {
-        found.addAll(revision.longerWindows(program, version.from() + 1, basis, planner));
-      }
-    }
-    return found;
   }
 
   private void pollWaits(Runnable then) {
@@ -484,7 +474,7 @@ final class Cutover {
   }
 
   private long chosenTime(LogPoll.Replies replies) {
-    long reached = highWater(replies).max().orElse(Time.NEVER);
+    long reached = highWater(replies).reduce(tooEarly, Math::max);
     long seen = questions.values().stream().reduce(past.seen(), Math::max);
     long refuted =
         programs.stream()
@@ -649,6 +639,7 @@ final class Cutover {
             finish(new ReplaceOutcome.Unsure());
           } else if (!failures.isEmpty() && mayBeLater) {
             followsWitnesses = true;
+            tooEarly = at;
             retry();
           } else if (!failures.isEmpty()) {
             finish(new ReplaceOutcome.CannotStart(failures));

@@ -178,7 +178,7 @@ public record NewSource(
                 .flatMap(it -> harmTo(it, draft, time))
                 .orElse(null)
             instanceof String harm) {
-      return new RunPlanner.Failure(harm);
+      return new RunPlanner.Failure(harm, harm.contains("where both begin"));
     }
     if (!handover && verdict instanceof RunPlanner.Draft draft) {
       long stop = new Timeline(draft.program().history()).inForceAfter(time).stoppedAt();

@@ -123,7 +123,7 @@ public record NewTable(
     if (LongerWindow.objection(windowsAt(time, subject.program(), fleet, planner), time, "from")
             .orElse(null)
         instanceof String harm) {
-      return new RunPlanner.Failure(harm);
+      return new RunPlanner.Failure(harm, true);
     }
     // A suspended reader may yet be resumed, and go on up to a table that is only scheduled.
     boolean mayStop =

@@ -70,7 +70,7 @@ final class RunPlanner {
     }
   }
 
-  /** {@code isTooEarly} if it could be planned for a time after the newest scans. */
+  /** {@code isTooEarly} if it could be planned for after the newest scans, or between windows. */
   record Failure(String reason, boolean isTooEarly) implements Verdict {
     Failure(String reason) {
       this(reason, false);
@@ -466,8 +466,10 @@ final class RunPlanner {
    */
   OptionalLong lookBackOfChange(Deployment program, long at, Revisions revisions) {
     ProgramVersion version = program.history().getLast();
+    long apart = new VersionAnalyses(genesis, revisions).lookBackOfGuards(version, at);
+    // A guard reads the look-back of an old day that may be so far from the new one.
     return lookBackOfChange(version, at, revisions).stream()
-        .map(own -> own + new VersionAnalyses(genesis, revisions).lookBackOfGuards(version, at))
+        .map(own -> apart == 0 ? own : 2 * (own + apart))
         .findAny();
   }
 
