@@ -6,10 +6,10 @@
 
 **Cause.** A copy takes the lender's expiry with its first piece, and forgets the deleted tuples with its last. In between the log still gave their insertions, and a connection was told of each expiry only once.
 
-**Fix.** A reader of a state that is told of an expiry beyond the log's progress is told again when the progress gets there, before it hears that progress.
+**Fix.** While a state's log knows of an expiry beyond its own progress, its subscribers wait and its pages get 503, as `current` did already.
 
-We did not hold such readers until the copy ends, as `current` does. A page has no way to wait, and a copy can take minutes.
+**A wrong first fix** told the reader of the same expiry again when the copy ended. That cured a reader who follows the manual. But the PostgreSQL sink takes a time that it has stored for no news.
 
 **Test.** `StateOutputTest.norDoesAReaderWhoBeginsAgainThereDuringTheCopy`, which has a mutant.
 
-**Cost.** Such a reader reads the state twice.
+**Cost.** That node gives no rows of the program until the copy of its log has ended.

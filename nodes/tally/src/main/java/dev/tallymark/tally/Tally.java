@@ -137,6 +137,11 @@ public interface Tally {
       task.run();
     }
 
+    /** Whether it gives no answers just now, since this node has yet to learn which tuples hold. */
+    default boolean awaitsACopy() {
+      return false;
+    }
+
     /** Whether it has gone beyond the cursor that it began with. */
     default boolean hasPassedItsStart() {
       return true;

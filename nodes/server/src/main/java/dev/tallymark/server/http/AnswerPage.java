@@ -66,6 +66,9 @@ final class AnswerPage {
 
   void read() {
     session.exchange().requireAccess();
+    if (session.ask(_ -> subscription.awaitsACopy())) {
+      throw Problem.unavailable("it is copying the answers that it has missed");
+    }
     int wanted =
         Math.clamp(
             MAX_BYTES / nameBytes,

@@ -75,13 +75,6 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
   private long through;
   private long told = Time.NEVER;
   private long toldExpired = Time.NEVER;
-
-  /**
-   * A copy tells a log of an expiry first, and last which tuples have ended meanwhile. A reader of
-   * a state who has begun again in between must do so once more.
-   */
-  private boolean wasToldDuringACopy;
-
   private @Nullable Goal goal;
 
   /** It takes the place of the log up to the goal. */
@@ -137,12 +130,14 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       return List.of();
     }
     var events = new ArrayList<Tally.Event>();
+    if (awaitsACopy()) {
+      log.await(this);
+      tellStatus(events);
+      return events;
+    }
     // It has not had everything up to that time, and now it never will.
-    boolean isCopying = log.progress() < log.expiredThrough();
-    if (log.expiredThrough() > through
-        && (log.expiredThrough() > toldExpired || (wasToldDuringACopy && !isCopying))) {
+    if (log.expiredThrough() > Math.max(through, toldExpired)) {
       toldExpired = log.expiredThrough();
-      wasToldDuringACopy = isCopying && log.hasState();
       events.add(new Tally.Expired(toldExpired, cursor()));
     }
     if (!hasSearched() || (goal == null && !skipWhatItHad())) {
@@ -181,9 +176,8 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       elsewhere = next.onTheWay ? elsewhere : List.of();
       events.add(new Tally.Progress(through, log.writtenOff(through), cursor()));
     }
-    if (goal == null && !next.onTheWay && !suspended.equals(log.suspended())) {
-      suspended = log.suspended();
-      events.add(new Tally.Status(suspended, cursor()));
+    if (goal == null && !next.onTheWay) {
+      tellStatus(events);
     }
     Invariant.check(position <= log.length(), "a subscriber's place lies within the log");
     Invariant.check(told <= through, "a cursor covers the progress that came before it");
@@ -194,6 +188,19 @@ final class Subscriber implements Tally.Subscription, DeliveryQueue.Task {
       log.await(this);
     }
     return events;
+  }
+
+  /** A copy tells a log of an expiry first, and last which tuples have ended meanwhile. */
+  @Override
+  public boolean awaitsACopy() {
+    return !log.isRemoved() && log.progress() < log.expiredThrough() && log.hasState();
+  }
+
+  private void tellStatus(List<Tally.Event> events) {
+    if (!suspended.equals(log.suspended())) {
+      suspended = log.suspended();
+      events.add(new Tally.Status(suspended, cursor()));
+    }
   }
 
   /** Goes past some answers, and adds those that it has not had to the events. */
