@@ -106,8 +106,12 @@ public final class Analyzer {
       return result;
     }
     Program rewritten = EarliestByNegation.rewrite(asWritten.program, asWritten.verdicts);
-    Result<Analysis> retried =
-        rewritten.equals(asWritten.program) ? result : new Analyzer(rewritten).run(true);
+    Analyzer last = rewritten.equals(asWritten.program) ? asWritten : new Analyzer(rewritten);
+    Result<Analysis> retried = last.equals(asWritten) ? result : last.run(true);
+    if (retried.value().isEmpty()) {
+      Program held = new TickRule(last.program, last.needs, last.verdicts).withReadsHeldBack();
+      retried = held.equals(last.program) ? retried : new Analyzer(held).run(true);
+    }
     return retried.value().isPresent() ? retried : result;
   }
 

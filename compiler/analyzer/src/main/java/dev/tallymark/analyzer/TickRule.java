@@ -1,6 +1,7 @@
 package dev.tallymark.analyzer;
 
 import dev.tallymark.analyzer.bound.Linear;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Printer;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Wait;
@@ -45,6 +46,45 @@ final class TickRule {
   List<Diagnostic> check() {
     program.rules().forEach(rule -> check(rule, rule.body(), rule.body()));
     return diagnostics;
+  }
+
+  /**
+   * A read as of a tick waits only for the millisecond before it. Each rule with no other wait for
+   * its tick gets one for that last millisecond.
+   */
+  Program withReadsHeldBack() {
+    List<Rule> rules = program.rules().stream().map(this::heldBack).toList();
+    return new Program(
+        program.schema(), program.relations(), rules, program.outputs(), program.directives());
+  }
+
+  private Rule heldBack(Rule rule) {
+    Rule held = rule;
+    for (Literal literal : rule.body()) {
+      if (literal instanceof Literal.Atom atom
+          && program.relation(atom.relation()).kind() instanceof Relation.Tick
+          && !waitsThrough(rule, rule.body(), atom.arguments().getFirst(), 0)) {
+        Term time = atom.arguments().getFirst();
+        Term justBefore = Linear.of(time).plus(-1).toTerm();
+        List<Wait> reads =
+            waits.getOrDefault(rule, List.of()).stream()
+                .filter(one -> readsAStateOrReference(one.point()))
+                .flatMap(one -> one.need().stream())
+                .filter(
+                    wait ->
+                        wait.through().stream()
+                            .allMatch(end -> needs.proves(rule.body(), justBefore, end)))
+                .toList();
+        held = BareWait.added(held, time, reads, program);
+      }
+    }
+    return held;
+  }
+
+  private boolean readsAStateOrReference(Literal.Point point) {
+    return Literals.atoms(point.body()).stream()
+        .map(Literal.Atom::relation)
+        .anyMatch(name -> name.startsWith("+") || program.relation(name).isReference());
   }
 
   private void check(Rule rule, List<Literal> body, List<Literal> holding) {
