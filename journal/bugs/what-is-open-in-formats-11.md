@@ -12,7 +12,7 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N41 | Answers wait for depots or streams that they do not need | `CrowdedPaceTest.andSoItDoesWithNoRoomAtAll` and three in `NeedlessWaitsTest`, which were there already |
 | M24 | The seal of a tuple that holds gets 410 | `SealsOfTuplesTest` |
 | M24 | `versions` names the wrong table | none |
-| new | Live programs lag while thousands backfill | none. It showed only [at the full size](../where-the-time-goes-at-the-full-size.md) |
+| new | [Live programs lag while thousands backfill](live-programs-lag-beside-a-mass-backfill.md) | `CutsBesideBackfillsTest` |
 | new | A retired depot's row is stamped with its distant deadline, and no version may begin before that | `ChangesAfterADepotEndsTest.aRetiredDepotsDistantDeadline…` |
 
 The fixes of W58, W66 and W67 left these. Their author listed them, the last two from reading alone.

@@ -277,12 +277,12 @@ public final class FakeDisk {
     return syncs;
   }
 
-  /** Makes a copy stand for the disk of another machine, which never went back in time. */
   /** How many gets and scans it has served. */
   public long reads() {
     return reads;
   }
 
+  /** Makes a copy stand for the disk of another machine, which never went back in time. */
   public void markCurrent() {
     knownToBeCurrent = true;
   }
