@@ -39,3 +39,20 @@ All of this was in the simulator.
 - While a twin asks for much, a stall of its one depot costs it 250 ms or more, which the second used to hide. An office is not affected. A twin's first long request takes one more round trip.
 - Jitter whose messages overtake each other, as the fault proxy's do, is known within 5 s in all of 120 seeds. Jitter that keeps the order, as TCP does, looks just like a queue until the line has been drained and timed. At 2 MB/s, a lane was still behind after 45 s in 2 of 80 seeds.
   Each estimate is only the slowest of 24 marks. Asking whether the delay falls when the window does would need no draining, and was not tried. `UplinkTest.andThatIsFoundOutAsQuickly` is the known bug.
+
+## A second attempt at jitter that keeps the order
+
+A trace of the windows showed where the time went. These are the worst lags of 40 seeds, as delays of 0 to 200 ms begin on a line that carries 2 MB/s.
+
+| | median, s | worst |
+| --- | ---: | ---: |
+| as it was | 12.5 | 27.8 |
+| A critical channel with a backlog waits for the timing at once. It had kept the line from emptying for 3 s, and then again for each further node | 4.1 | 14.2 |
+| **Also, the nodes that met the same queue take the jitter that the one train found. Kept** | 4.0 | 4.6 |
+| In place of that, the line's window gets back what it had given up | 3.0 | 15.4 |
+
+A single mark had put the second node's usual round trip too low, and it was then taken for slow. Our first form of sharing did nothing, since that mark had already ended the node's doubt.
+Giving the window back was not kept: a line that has become both longer and thinner would be flooded again.
+
+`UplinkTest.noNodeFallsFiveSecondsBehindAsTheyBegin` has a mutant for each rule. **The cost** is that a critical channel with over 16 KiB waiting now stands still for the round trip or two of a timing, as the other lanes do.
+**The known bug stays,** since it demands 2 s. About 1.3 s pass until the line is timed, and the window then doubles from 2.5 kB for six round trips or more.

@@ -181,6 +181,17 @@ class UplinkTest {
   }
 
   @Test
+  void noNodeFallsFiveSecondsBehindAsTheyBegin() {
+    for (int seed = 0; seed < 40; seed++) {
+      var site = new OpenSite(seed);
+      site.offer(5, 2_000);
+      site.world.network().setWeather(new Weather(0, 200, 0, 0, 0, 0));
+      site.offer(20, 2_000);
+      assertThat(site.worstMillis.values()).as("seed %d", seed).allMatch(worst -> worst < 5_000);
+    }
+  }
+
+  @Test
   @KnownBug("the lag as the jitter begins")
   void andThatIsFoundOutAsQuickly() {
     var site = new OpenSite(1);

@@ -58,6 +58,17 @@ final class ChannelQueue {
     return messages.isEmpty() && lost.isEmpty();
   }
 
+  boolean hasMoreThan(long bytes) {
+    long left = bytes + offset;
+    for (Waiting message : messages) {
+      left -= message.body.length;
+      if (left < 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean isBetweenMessages() {
     return offset == 0 && lost.isEmpty();
   }

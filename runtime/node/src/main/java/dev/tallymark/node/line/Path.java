@@ -142,6 +142,10 @@ final class Path {
     return train.first;
   }
 
+  boolean awaitsTrain() {
+    return train instanceof Train timing && timing.last > timing.first;
+  }
+
   /** The serial of a further mark, if the last or its receipt may have been lost. */
   Optional<Long> askAgain(long now) {
     if (!isSilent(now) || now - askedAt < limits.silenceMillis()) {

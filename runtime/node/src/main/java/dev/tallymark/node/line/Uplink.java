@@ -36,7 +36,10 @@ public final class Uplink implements Line {
 
   private static final long LOOK_MILLIS = 25;
 
-  /** The critical lane waits for the line to be timed only if holding the others was not enough. */
+  /**
+   * The critical lane waits for the line to be timed only if holding the others was not enough, or
+   * if it has a backlog and so would keep the line from emptying.
+   */
   private static final long CRITICAL_TIMING_MILLIS = 3_000;
 
   /** All that one level sends to one node. */
@@ -368,7 +371,11 @@ public final class Uplink implements Line {
       int rest = queue.nextBytes();
       int bytes = rest <= Math.min(room, 2 * piece) ? rest : (int) Math.min(rest, piece);
       boolean isEmpty = node.hasEmptyWay(now);
-      if (!isEmpty && node.isDraining(isCritical ? CRITICAL_TIMING_MILLIS : 0, now)) {
+      if (!isEmpty
+          && node.isDraining(0, now)
+          && (!isCritical
+              || node.isDraining(CRITICAL_TIMING_MILLIS, now)
+              || queue.hasMoreThan(limits.criticalBytes()))) {
         return Outcome.LINE_IS_FULL;
       } else if (bytes > room) {
         return bytes > lineRoom ? Outcome.LINE_IS_FULL : Outcome.NODE_IS_FULL;

@@ -27,6 +27,9 @@ final class Windows {
 
     private long slowSince;
 
+    /** Its usual round trip before the last timing, if that was to explain a queue. */
+    private long usualInDoubt = Long.MAX_VALUE;
+
     /**
      * On a thin line one piece is as long as a queue, and now and then a short message meets none.
      * So a node is timed beside the others' bytes only once it has been found slow twice.
@@ -96,11 +99,13 @@ final class Windows {
     }
 
     boolean beginsTiming(boolean wasDrained, long now) {
+      boolean isInDoubt = wasDrained && !isSlow(now) && path.needsTiming(now);
       if (path.awaitsReceipt()
           || (isSlow(now) && !isSurelySlow)
           || !path.trips.beginsTiming(now, wasDrained)) {
         return false;
       }
+      usualInDoubt = isInDoubt ? path.trips.usualMillis() : Long.MAX_VALUE;
       isTimedOnEmptyLine =
           !isSlow(now) || nodes.values().stream().allMatch(one -> one.path.isSurelyOffLine(now));
       return true;
@@ -173,7 +178,11 @@ final class Windows {
       return;
     }
     long usual = node.path.trips.usualMillis();
+    boolean awaitedTrain = node.path.awaitsTrain();
     node.path.receipt(serial, now).ifPresent(sample -> adapt(node, sample, now));
+    if (awaitedTrain && !node.path.awaitsTrain()) {
+      shareJitter(node, now);
+    }
     if (node.path.trips.usualMillis() > usual + limits.queueMillis()) {
       line.forgetQueue();
       node.own.forgetQueue();
@@ -188,6 +197,21 @@ final class Windows {
       } else if (node.isSurelySlow) {
         node.ownDrainingSince = Math.min(node.ownDrainingSince, now);
       }
+    }
+  }
+
+  /** Only one node gets a train. The others that seemed to meet the same queue have its jitter. */
+  private void shareJitter(Node timed, long now) {
+    long longer = timed.path.trips.usualMillis() - timed.usualInDoubt;
+    for (Node other : nodes.values()) {
+      RoundTrips trips = other.path.trips;
+      if (!other.equals(timed)
+          && other.usualInDoubt != Long.MAX_VALUE
+          && Math.min(longer, timed.path.trips.jitterMillis()) > limits.queueMillis()) {
+        trips.varied(other.usualInDoubt + longer - trips.baseMillis(), now);
+        other.own.forgetQueue();
+      }
+      other.usualInDoubt = Long.MAX_VALUE;
     }
   }
 
