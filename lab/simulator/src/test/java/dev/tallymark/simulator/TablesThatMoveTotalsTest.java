@@ -308,7 +308,9 @@ class TablesThatMoveTotalsTest {
   }
 
   private ReplaceOutcome.Done put(String table, Object value) {
-    return (ReplaceOutcome.Done) ann.putTable(table, List.of(List.of("d000", value)));
+    ReplaceOutcome outcome = ann.putTable(table, List.of(List.of("d000", value)));
+    assertThat(outcome).isInstanceOf(ReplaceOutcome.Done.class);
+    return (ReplaceOutcome.Done) outcome;
   }
 
   private void scans(String parcel, int... hours) {
