@@ -29,6 +29,7 @@ A log that lacks something is now copied after standing still for 2 s, and not 2
 
 **Gain.** The first test's node copies 21 bytes, where it copied 35 MB. In one run of each it was back after 7 s, and not 9, on busy cores.
 In another run a node with 1,050,000 answers was killed under load, and missed 70,000 and a resharding. It copied 1.9 MB, or 27 bytes for each, and was whole after 4.5 s. Seven deploys at another node took at most 174 ms meanwhile.
+In a later run a node with 323,000 answers was killed under load, and missed 84,000 and a resharding from 2 shards to 8. It copied 3.4 MB, or 41 bytes for each, and was whole after 6 s. Five deploys took at most 0.31 s meanwhile. That resharding ended after 47 s, with the node dead throughout.
 
 **Cost.** A pull has up to 3 kB of claims. A copy for a gap no longer runs beside the merge after a write-off.
 

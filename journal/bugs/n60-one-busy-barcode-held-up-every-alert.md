@@ -42,3 +42,13 @@ The known issues listed these. The steps are for each fact, with 3,200 scans of 
 `ShapeCostsTest` allows each of the first three five times the steps for four times the scans, and `SlidingWindowTest.butNotIfItOnlyCrawls` has the last. `AnswersOfBusyKeysTest` checks the answers against a search of all pairs, with rows in any order.
 
 **Still open.** A delete that compares the tuple with the scan, as in `s != status`, has a witness only for one tuple at a time, so no bisection applies. A counter pairs its `!c(p, _) @ t` with all inserts since the last close. The row's other part, an edit of a large state on a node's first thread, was not touched here.
+
+**That edit was timed later,** with no change made for it. A new version deleted half of a state's tuples, while a page of another program was read every 20 ms. Three tally nodes and a depot shared three cores.
+
+| tuples | read at | the edit took | slowest page | median |
+| --- | --- | --- | --- | --- |
+| 500,000 | a node with no twin | 18 s | 0.18 s | 9 ms |
+| 500,000 | a twin's node | 22 s | 0.15 s | 15 ms |
+| 2,000,000 | a node with no twin | 94 s | 0.35 s | 34 ms |
+
+So the 2.5 s that one run had shown did not come again. The work is still on the first thread, in steps of 512 to 1,024 tuples.
