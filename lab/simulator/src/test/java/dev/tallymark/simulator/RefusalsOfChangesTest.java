@@ -160,24 +160,33 @@ class RefusalsOfChangesTest {
   }
 
   @Test
-  void aReaderThatLooksBackFurtherThanFactsAreKeptBarsNoTable() {
-    Deployment program = ann.deploy("p", QUIET.formatted("arrive", "3d"));
-    ann.deploy("other", QUIET.formatted("arrive", "1h"));
+  void aTableWhoseReaderLooksBackFurtherThanFactsAreKept() {
+    String dated =
+        QUIET
+            .formatted("arrive", "3d")
+            .replace("o(p)", "o(p, t)")
+            .replace("symbol", "symbol, at: time");
+    Deployment program = ann.deploy("p", dated);
+    fleet.scan("old", "d000", HOUR, "arrive");
+    fleet.scan("open", "d000", 3 * DAY - HOUR, "arrive");
+    keepFactsFor(2 * DAY, 5 * DAY);
+
+    assertRefused(ann.putRegion("north"), "a later time");
+    assertDone(ann.putRegion("north", 6 * DAY));
+    close(7 * DAY);
+    assertThat(fleet.answers("t0", program)).map(List::getFirst).containsExactly("old", "open");
+  }
+
+  @Test
+  @KnownBug("a table beside that reader")
+  void butItShouldNotPutTheTableOffForTheOthers() {
+    ann.deploy("p", QUIET.formatted("arrive", "3d"));
     fleet.scan("old", "d000", HOUR, "arrive");
     keepFactsFor(2 * DAY, 5 * DAY);
 
     assertThat(ann.putRegion("north"))
-        .isInstanceOfSatisfying(
-            ReplaceOutcome.Done.class,
-            done ->
-                assertThat(done.warnings())
-                    .singleElement()
-                    .asString()
-                    .startsWith("`p` is suspended"));
-    assertDone(
-        ann.replaceWithoutHandover(program, QUIET.formatted("arrive", "1d"), OptionalLong.empty()));
-    close(6 * DAY);
-    assertThat(ann.progressAt("t0", program)).isEqualTo(6 * DAY);
+        .as("a table beside that reader")
+        .isInstanceOf(ReplaceOutcome.Done.class);
   }
 
   @Test

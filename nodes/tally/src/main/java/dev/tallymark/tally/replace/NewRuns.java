@@ -158,7 +158,7 @@ record NewRuns(
                 mayLeaveOut,
                 () -> true,
                 subject,
-                "")
+                period.replacedAt() == Time.FOR_EVER ? "" : HOW_TO_GIVE_UP_WAITS)
             .orElseThrow();
     return (leavesOut(run) ? withOpenWaits(run, version, from, true) : run)
         .withTenure(period.tenure());

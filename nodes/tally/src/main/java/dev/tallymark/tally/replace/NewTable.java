@@ -158,23 +158,18 @@ public record NewTable(
       if (hasStopped) {
         return warned(draft, "is suspended, and can no longer be resumed", whole);
       }
-      if (!handover
-          || (draft.program().isStranded() && maySuspendUnasked(draft.program(), fleet))) {
+      if (!handover || (draft.program().isStranded() && maySuspendUnasked(draft.program()))) {
         return warned(draft, "is suspended", whole);
       }
     }
     return whole;
   }
 
-  /**
-   * A look-back that is shorter than the retention leaves the missing facts behind in time, so a
-   * later table would do. Any other would bar every table.
-   */
-  private static boolean maySuspendUnasked(Deployment run, Fleet fleet) {
-    long first = run.options().lookBack().orElseThrow().earliest();
+  /** A bounded look-back leaves the missing facts behind in time, so a later table would do. */
+  private static boolean maySuspendUnasked(Deployment run) {
     return run.priority() != Priority.CRITICAL
-        && (first <= Math.max(0, run.requestedStart().firstFact())
-            || run.startPoint().start() - first >= fleet.retention().keptMillis());
+        && run.options().lookBack().orElseThrow().earliest()
+            <= Math.max(0, run.requestedStart().firstFact());
   }
 
   private static RunPlanner.Draft warned(
