@@ -64,6 +64,23 @@ class RestoredSiteTest {
   }
 
   @Test
+  void untilItHasTheCatalogItFillsItsLineWithNoAnswersThatItMustIgnore() {
+    FakeDisk.Copy backup = backUp();
+    fleet.catalog.setDown(true);
+    restore(backup, "d000-a");
+    var sent = new ArrayList<Envelope>();
+    fleet.world.network().tap(sent::add);
+    fleet.world.run(10_000);
+    assertThat(sent)
+        .filteredOn(one -> one.topic() == Topic.SEEN)
+        .noneMatch(one -> one.from().equals("d000-a"));
+
+    fleet.catalog.setDown(false);
+    fleet.world.run(5_000);
+    assertThat(health("d000-a")).isInstanceOf(Health.Serving.class);
+  }
+
+  @Test
   void aBackupFromBeforeAnotherDepotJoinedServes() {
     FakeDisk.Copy backup = backUp();
     long length = fleet.member("d000-a").node().log().length();

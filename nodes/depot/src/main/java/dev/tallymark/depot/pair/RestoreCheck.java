@@ -158,6 +158,9 @@ final class RestoreCheck {
     waitedMillis += Session.RESEND_MILLIS;
     if (lacking.isPresent() || passes) {
       finish(lacking);
+    } else if (mayYetTakeATail()) {
+      // Their answers would not count yet, and on a thin line they would hold the catalog's up.
+      session.after(Session.RESEND_MILLIS, this::ask);
     } else {
       byte[] question = SeenPoints.question(round).encode();
       // Those that have agreed show that the line is still up.

@@ -1,5 +1,6 @@
 package dev.tallymark.tally.replace;
 
+import dev.tallymark.node.Backoff;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Catalog;
@@ -8,7 +9,7 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.RevisionReport;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,8 @@ public final class Witnesses {
   private static final long FENCE_ROUND_MILLIS = 50;
   private static final long FENCE_PATIENCE_MILLIS = 3_000;
   private static final long START_ROUND_MILLIS = 500;
+
+  private static final long LONGEST_GAP_MILLIS = 500;
 
   private final Host host;
   private final Catalog catalog;
@@ -125,12 +128,17 @@ public final class Witnesses {
       return;
     }
     long name = host.random().nextLong();
-    var awaited = new LinkedHashSet<>(nodes);
+    var awaited = new LinkedHashMap<String, Backoff>();
+    nodes.forEach(node -> awaited.put(node, new Backoff(LONGEST_GAP_MILLIS)));
     rounds.put(
         name,
         (from, report) -> {
           noteIfNewest(report);
-          if (awaited.contains(from) && take.test(from, report)) {
+          if (!(awaited.get(from) instanceof Backoff repeats)) {
+            return;
+          }
+          repeats.reset();
+          if (take.test(from, report)) {
             awaited.remove(from);
             if (isEnough.getAsBoolean()) {
               rounds.remove(name);
@@ -143,7 +151,7 @@ public final class Witnesses {
 
   private void askAwaited(
       long name,
-      Set<String> awaited,
+      Map<String, Backoff> awaited,
       boolean withContents,
       long roundMillis,
       long left,
@@ -155,7 +163,12 @@ public final class Witnesses {
       rounds.remove(name);
       done.accept(false);
     } else {
-      awaited.forEach(node -> ask(node, name, withContents));
+      awaited.forEach(
+          (node, repeats) -> {
+            if (repeats.mayAsk(host.clock().steadyMillis())) {
+              ask(node, name, withContents);
+            }
+          });
       host.clock()
           .after(
               roundMillis,
@@ -165,36 +178,16 @@ public final class Witnesses {
 
   /** Calls back once, and says whether enough sites have this version of the catalog on disk. */
   void awaitSites(long version, Consumer<Boolean> done) {
-    long name = host.random().nextLong();
     var saved = new HashSet<String>();
     List<Site> sites = openSites();
-    Consumer<Boolean> finish =
-        enough -> {
-          if (rounds.remove(name) != null) {
-            done.accept(enough);
-          }
-        };
-    rounds.put(
-        name,
-        (from, report) -> {
-          if (report.version() >= version && saved.add(from) && isHalf(sites, saved)) {
-            finish.accept(true);
-          }
-        });
-    askSites(name, sites, saved, FENCE_PATIENCE_MILLIS / FENCE_ROUND_MILLIS, finish);
-  }
-
-  private void askSites(
-      long name, List<Site> sites, Set<String> saved, long left, Consumer<Boolean> finish) {
-    if (left == 0 || sites.isEmpty()) {
-      finish.accept(sites.isEmpty());
-    } else if (rounds.containsKey(name)) {
-      sites.stream()
-          .flatMap(Witnesses::members)
-          .filter(node -> !saved.contains(node))
-          .forEach(node -> ask(node, name, false));
-      host.clock().after(FENCE_ROUND_MILLIS, () -> askSites(name, sites, saved, left - 1, finish));
-    }
+    poll(
+        sites.stream().flatMap(Witnesses::members).toList(),
+        false,
+        FENCE_ROUND_MILLIS,
+        FENCE_PATIENCE_MILLIS,
+        (from, report) -> report.version() >= version && saved.add(from),
+        () -> isHalf(sites, saved),
+        done);
   }
 
   static boolean isHalf(List<Site> sites, Set<String> saved) {

@@ -1,6 +1,7 @@
 package dev.tallymark.node.link;
 
 import dev.tallymark.node.Alarm;
+import dev.tallymark.node.Backoff;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.Network;
 import dev.tallymark.node.Topic;
@@ -41,6 +42,7 @@ public final class Inlink implements Link {
   private static final long FIRST_RETRY_MILLIS = 500;
 
   private static final long LAST_RETRY_MILLIS = 1_000;
+  private static final long LONGEST_OPENING_GAP_MILLIS = 8_000;
   private static final long FIRST_AMENDMENT_RETRY_MILLIS = 250;
 
   /** About an eighth of a flow's window, in bytes or in messages. */
@@ -52,6 +54,7 @@ public final class Inlink implements Link {
   private final Route route;
   private final Receiver receiver;
   private final Alarm alarm;
+  private final Backoff openings = new Backoff(LONGEST_OPENING_GAP_MILLIS);
   private Reply.Open opening;
   private Reply.@Nullable Amend amendment;
   private @Nullable Inflow flow;
@@ -87,6 +90,7 @@ public final class Inlink implements Link {
     flow = null;
     amendment = null;
     greeter = "";
+    openings.reset();
     opening = new Reply.Open(host.names().getAsLong(), receiver.have());
     retryMillis = FIRST_RETRY_MILLIS;
     alarm.within(0);
@@ -238,7 +242,7 @@ public final class Inlink implements Link {
     } else if (receiver.wantsNewOpening()) {
       reopen();
       return;
-    } else {
+    } else if (openings.mayAsk(host.clock().steadyMillis())) {
       sayOpening();
     }
     alarm.within(retryMillis);
