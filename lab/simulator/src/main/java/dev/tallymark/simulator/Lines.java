@@ -1,9 +1,19 @@
 package dev.tallymark.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallymark.fakes.FakeLine;
+import dev.tallymark.node.Envelope;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** In one range of seeds each site has a line with a rate and a buffer, also after the faults. */
 final class Lines {
@@ -14,6 +24,16 @@ final class Lines {
 
   private static final long SLACK_BYTES = 16 << 10;
 
+  /** Shorter messages are requests and replies, whose time on a line is no excuse. */
+  private static final int BULK_BYTES = 2 << 10;
+
+  private record Way(String depot, boolean isUp) {}
+
+  private record Body(String from, String to, int length, int hash) {}
+
+  private final Map<String, FakeLine.Spec> specs = new HashMap<>();
+  private final Set<Body> crossed = new HashSet<>();
+  private final Map<Way, Long> neededMillis = new HashMap<>();
   private final boolean on;
   private final Dice dice;
   private final Cluster cluster;
@@ -38,6 +58,7 @@ final class Lines {
               dice.among(List.of(256, 256, 2_000, 100_000)),
               dice.among(List.of(50, 250, 1_000)),
               dice.among(List.of(0, 20, 40)));
+      specs.put(depot.name(), spec);
       tell.accept(depot.name() + " has a line of " + spec);
       cluster
           .world()
@@ -48,7 +69,34 @@ final class Lines {
 
   void healed() {
     if (on) {
-      cluster.world().network().tap(sinceHealed.andThen(_ -> checkRepeats()));
+      cluster.world().network().tap(sinceHealed.andThen(_ -> checkRepeats()).andThen(this::weigh));
+    }
+  }
+
+  /**
+   * Tells how long the busiest line has needed from now on for bulk that it had not carried before.
+   * No node can be blamed for that time. A repeat earns none.
+   */
+  LongSupplier stopwatch() {
+    var before = new HashMap<>(neededMillis);
+    return () ->
+        neededMillis.entrySet().stream()
+            .mapToLong(way -> way.getValue() - before.getOrDefault(way.getKey(), 0L))
+            .max()
+            .orElse(0);
+  }
+
+  private void weigh(Envelope message) {
+    int length = message.body().length;
+    Optional<DepotRecord> from = cluster.depotOf(message.from());
+    Optional<DepotRecord> to = cluster.depotOf(message.to());
+    if (length >= BULK_BYTES
+        && !from.equals(to)
+        && crossed.add(
+            new Body(message.from(), message.to(), length, Arrays.hashCode(message.body())))) {
+      var way = new Way(from.or(() -> to).orElseThrow().name(), from.isPresent());
+      long rate = requireNonNull(specs.get(way.depot)).bytesASecond();
+      neededMillis.merge(way, 1_000L * length / rate, Long::sum);
     }
   }
 

@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,6 +45,7 @@ public final class Simulation {
   /** How long a healed cluster may take over anything. */
   private static final long PATIENCE_MILLIS = 60_000;
 
+  private static final long CALM_LINE_MILLIS = 15_000;
   private static final long LOOK_MILLIS = 100;
   private static final long STRANDED_MILLIS = 15_000;
 
@@ -573,6 +575,7 @@ public final class Simulation {
   private void recover() {
     awaitEveryCall();
     long idle = world.steps();
+    LongSupplier onLines = lines.stopwatch();
     subscribers.forEach(Subscriber::settleDown);
     // Stragglers arrive, and a failover that had begun runs its course.
     world.run(10_000);
@@ -586,9 +589,18 @@ public final class Simulation {
       subscribeAtEveryNode().forEach(one -> one.lookBelow(earlier));
     }
     world.run(5_000);
+    awaitRoomOnLines(onLines);
     judges.stream()
         .filter(judge -> !judge.isRemoved())
         .forEach(judge -> judge.expectNoMoreFrom(idle));
+  }
+
+  /** An answer cannot come before its rows have crossed. */
+  private void awaitRoomOnLines(LongSupplier ofLate) {
+    while (ofLate.getAsLong() > CALM_LINE_MILLIS / 5) {
+      ofLate = lines.stopwatch();
+      world.run(CALM_LINE_MILLIS);
+    }
   }
 
   private void askEveryTallyNode() {
@@ -796,8 +808,9 @@ public final class Simulation {
   /** Runs until nothing is left over. */
   private void await(String promise, long extraMillis, Supplier<Stream<?>> leftOver) {
     long end = world.now() + PATIENCE_MILLIS + extraMillis;
+    LongSupplier onLines = lines.stopwatch();
     while (leftOver.get().findAny().isPresent()) {
-      if (world.now() >= end) {
+      if (world.now() >= end + onLines.getAsLong()) {
         throw new Violation(
             promise, Stream.concat(leftOver.get().limit(4), unwell().limit(4)).toArray());
       }

@@ -7,6 +7,7 @@ import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.fakes.World;
 import dev.tallymark.node.Batch;
+import dev.tallymark.node.Health;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Site;
@@ -137,7 +138,7 @@ final class SiteLoss {
       counts.put(whole ? "whole backups restored" : "old backups that nobody could tell", 1L);
       serves = true;
       scanner.probe(() -> depot.setMending(false));
-    } else if (site().status().lacks().isPresent()) {
+    } else if (site().status().lacks().isPresent() || saysThatItLacksEntries()) {
       Violation.check(!whole, "a whole backup is not taken for an old one", depot.name());
       counts.put("old backups found out", 1L);
       // It must take nothing meanwhile.
@@ -150,6 +151,16 @@ final class SiteLoss {
     } else {
       world.after(LOOK_MILLIS, () -> awaitVerdict(whole));
     }
+  }
+
+  /** A late message from the site's own past can show that before the fleet is asked. */
+  private boolean saysThatItLacksEntries() {
+    return depot.machines().stream()
+        .filter(Machine::isUp)
+        .anyMatch(
+            machine ->
+                machine.node().depot().health() instanceof Health.NotServing(String reason)
+                    && reason.startsWith("neither member has all of the depot's log"));
   }
 
   /** With the precautions of the HTTP interface. */
