@@ -7,8 +7,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.Depot;
+import dev.tallymark.node.Envelope;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.link.Route;
+import dev.tallymark.seal.In;
+import dev.tallymark.seal.flow.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,5 +58,71 @@ class EarlyCloseAheadTest {
     }
 
     assertThat(replies).contains(mayGo);
+  }
+
+  @Test
+  void norDoThoseThatAreAlwaysWaitingForItsHistory() {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    fleet.deploy("missing", example("missing"));
+    fleet.scan("parcel", "d001", HOUR, "arrive");
+    fleet.settle();
+    fleet.world.network().delay(one -> one.topic() == Topic.FLOW ? 150 : 0);
+    var replies = new ArrayList<Depot.Reply>();
+    var mayGo = new Depot.ClosedAheadReply(new Depot.Closed(72 * HOUR), true, true);
+    for (int step = 0; step < 200 && !replies.contains(mayGo); step++) {
+      if (step % 30 == 0) {
+        fleet
+            .member("d001-b")
+            .call(node -> node.closeAhead(72 * HOUR, Depot.ALL_STREAMS, replies::add));
+      }
+      fleet.catalog.apply(new Change.AddProgram("p" + step, Reviser.hits("s" + step), 0, true));
+      fleet.world.run(110);
+    }
+
+    assertThat(replies).contains(mayGo);
+  }
+
+  @Test
+  void butOneFromBeforeTheCallDoesUntilItHasItsHistory() {
+    expectWaitForHistory(Reviser.hits("arrive"));
+  }
+
+  @Test
+  void andSoDoesItsArrangement() {
+    expectWaitForHistory(example("missing"));
+  }
+
+  private static void expectWaitForHistory(String source) {
+    var fleet = new ScriptedFleet(2, 2, 1);
+    fleet.deploy("first", Reviser.hits("depart"));
+    fleet.scan("parcel", "d001", HOUR, "arrive");
+    fleet.settle();
+    Runnable mend = fleet.world.network().lose(EarlyCloseAheadTest::ordersAProgram);
+    fleet.catalog.apply(new Change.AddProgram("second", source, 0, true));
+    var replies = new ArrayList<Depot.ClosedAheadReply>();
+    for (int call = 0; call < 8; call++) {
+      fleet
+          .member("d001-b")
+          .call(
+              node ->
+                  node.closeAhead(
+                      72 * HOUR,
+                      Depot.ALL_STREAMS,
+                      reply -> replies.add((Depot.ClosedAheadReply) reply)));
+      fleet.world.run(3_300);
+    }
+    assertThat(replies).hasSize(8).noneMatch(Depot.ClosedAheadReply::saved);
+
+    mend.run();
+    fleet.world.run(30_000);
+    fleet.closeAhead(72 * HOUR, "d001");
+  }
+
+  private static boolean ordersAProgram(Envelope message) {
+    if (message.topic() != Topic.FLOW_REPLY || !message.to().startsWith("d001")) {
+      return false;
+    }
+    var in = new In(message.body());
+    return Route.read(in).isBackfill() || Reply.read(in) instanceof Reply.Amend;
   }
 }

@@ -145,8 +145,8 @@ final class AheadCloses {
 
   /** A checkpoint from before a program was added has nothing of the log for that program. */
   private boolean hasSaved(Lane lane, long newestProgram, long position) {
-    Saved saved = lanes.apply(lane).saved();
-    return saved.position() >= position && saved.version() >= newestProgram;
+    Saved.Ahead saved = lanes.apply(lane).saved().ahead();
+    return saved.position() >= position && saved.lastProgram() >= newestProgram;
   }
 
   /** For each lane that has programs, the greatest id that is no later than a version. */

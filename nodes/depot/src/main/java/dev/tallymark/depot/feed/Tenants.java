@@ -44,7 +44,10 @@ final class Tenants {
     var saved =
         new Saved(
             all.stream().mapToLong(Saved::version).min().orElse(0),
-            all.stream().mapToLong(Saved::position).min().orElse(0));
+            all.stream().mapToLong(Saved::position).min().orElse(0),
+            new Saved.Ahead(
+                all.stream().mapToLong(one -> one.ahead().lastProgram()).min().orElse(0),
+                all.stream().mapToLong(one -> one.ahead().position()).min().orElse(0)));
     listener.accept(new Report(saved, parts.dispatcher().slowest(), stateless));
   }
 }

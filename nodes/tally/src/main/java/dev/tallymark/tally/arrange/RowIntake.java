@@ -36,6 +36,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -285,6 +286,14 @@ public final class RowIntake {
 
   public boolean isEmpty() {
     return store.all().isEmpty();
+  }
+
+  /** The programs that read an arrangement which lacks some of the log before the position. */
+  public LongStream readersShortOf(String depot, long position) {
+    return store.all().stream()
+        .filter(one -> coverage(depot).of(one.id).position() < position)
+        .flatMap(one -> one.readers.stream())
+        .mapToLong(reader -> reader.name.program());
   }
 
   /** No arrangement needs the depot's log before this position again. */

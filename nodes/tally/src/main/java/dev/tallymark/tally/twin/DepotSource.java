@@ -229,9 +229,14 @@ final class DepotSource implements Inlink.Receiver {
     return fenced || coverage().usual().position() <= position || !isOutOfReach();
   }
 
+  /** Where its log ended when it last closed ahead, or 0. */
+  long endOfCloseAhead() {
+    return context.switchedOff.logOf(depot).map(log -> log.end().position()).orElse(0L);
+  }
+
   /** Whether a close ahead has come since this last said so. */
   boolean hasNewCloseAhead() {
-    long end = context.switchedOff.logOf(depot).map(log -> log.end().position()).orElse(0L);
+    long end = endOfCloseAhead();
     ProgramSet programs = context.owner.programs();
     // A checkpoint from before a program was added has nothing of the log for that program.
     boolean isNew =

@@ -579,9 +579,29 @@ final class Frontier implements DepotSource.Owner {
               ? Long.MAX_VALUE
               : Math.min(
                   source.coverage().least(ordered.size()), rows.leastPosition(source.depot()));
-      vouchers.add(() -> source.vouchFor(new Saved(version, least)));
+      long end = source.endOfCloseAhead();
+      Saved.Ahead ahead =
+          least >= end
+              ? new Saved.Ahead(version, least)
+              : new Saved.Ahead(Math.min(version, firstShortOf(end, source) - 1), end);
+      vouchers.add(() -> source.vouchFor(new Saved(version, least, ahead)));
     }
     return () -> vouchers.forEach(Runnable::run);
+  }
+
+  /** The oldest program that lacks some of the depot's log before the position. */
+  private long firstShortOf(long position, DepotSource source) {
+    Coverage coverage = source.coverage();
+    boolean mayAnyBe =
+        Math.min(coverage.usual().position(), coverage.of(Order.STORE_READERS).position())
+            < position;
+    long first =
+        (mayAnyBe ? programs : coverage.listed().intersection(programs))
+            .stream()
+                .filter(program -> coverage.of(orderedAs(program)).position() < position)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+    return rows.readersShortOf(source.depot(), position).reduce(first, Math::min);
   }
 
   /** Before it follows. */
