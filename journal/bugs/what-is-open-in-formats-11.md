@@ -26,13 +26,15 @@ New seeds and chains showed these. None gives a false row or loses one.
 
 | what happens | how to see it |
 | --- | --- |
-| A row that follows from tables alone bears another version at one node than at the others. Probably the time of day lets a later version's copy in before the earlier one's has come | seed 7000540 |
+| A row that follows from tables alone bears another version at one node than at the others. Probably the time of day lets a later version's copy in before the earlier one's has come | seed 7000540 did, but plays differently now. No test |
 | A row that a suspended version gave past its progress reaches a joining node only by the catch-up, and so bears the next version there | seed 1530057 |
 | After a write-off, an edit of windows that divide their times gets 422, since the catch-up finds no bound to its look-back | seed 10770060 |
 | An answer on a tick waits for more than its need. It is not traced | seed 1064 with `-Dtallymark.replacing=100` |
 
 ## For whoever fixes them
 
+- **The version of a row from tables alone.** To hold the later version's rows until the progress is past the earlier one's start is sound, but they would then wait for a silent depot. A run's first report does not show that it has given them. What would do is to evaluate the earlier version's rows in the log, and hold only those. Nothing was built.
+- **A suspended version's rows at a joining node** need each log to have them before it takes the catch-up. Nothing was built.
 - **The retired depot has no cure of a few lines.** To hold its row until the fleet reaches the stamp makes an answer wait for more than it needs. Another stamp changes what a progress covers. And a change that passes the row must keep the new version from giving it again. It would also need each log to store which of its stamps rest on a retired depot alone, and all nodes to have the row first. Even then the new version reads that depot's facts, and a retired depot is usually off.
 - **A wait with no value, in a run of an earlier build,** keeps its delays if it can have no new version. To drop them would need the rows that were sifted, which no checkpoint has, and to suspend all such runs stopped right alerts. Nothing further was built.
 - **The paused tally node** must stay apart from `aTallyNodeThatHasStoodStillDoesNotSpeakForADeadOne`, in which the pause did lose messages. A late timer cannot tell the two apart.

@@ -10,6 +10,8 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** Each refusal or suspension names its program and a remedy, and that remedy then succeeds. */
@@ -171,10 +173,29 @@ class RefusalsOfChangesTest {
     fleet.scan("open", "d000", 3 * DAY - HOUR, "arrive");
     keepFactsFor(2 * DAY, 5 * DAY);
 
-    assertRefused(ann.putRegion("north"), "a later time");
+    assertRefused(ann.putRegion("north"), "as that of %d is".formatted(6 * DAY));
     assertDone(ann.putRegion("north", 6 * DAY));
     close(7 * DAY);
     assertThat(fleet.answers("t0", program)).map(List::getFirst).containsExactly("old", "open");
+  }
+
+  @Test
+  void aTableLateInTheWeekOfAWeeklyReport() {
+    Deployment program =
+        ann.deploy(
+            "p",
+            """
+            .decl o(week: time, scans: number) .output o
+            o(w, n) :- tick(7d, w), !region("d000", "exempt"), n = count : { scan{at: u}, w <= u, u < w + 7d }, n > 0.
+            """);
+    fleet.scan("P", "d000", 7 * DAY + HOUR, "arrive");
+    keepFactsFor(3 * DAY, 12 * DAY);
+
+    Matcher time = Pattern.compile("as that of (\\d+)").matcher(ann.putRegion("west").toString());
+    assertThat(time.find()).isTrue();
+    assertDone(ann.putRegion("west", Long.parseLong(time.group(1))));
+    close(22 * DAY);
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of(7 * DAY, 1L));
   }
 
   @Test

@@ -28,6 +28,7 @@ import dev.tallymark.node.fleet.WrittenOffSites;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.replace.RunPlanner.Stranding;
 import dev.tallymark.tally.twin.PendingRows;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -79,6 +80,9 @@ record NewRuns(
    * A rerun's facts are bounded, and it is of rules that may have been suspended for their cost.
    */
   private static final int RERUN_QUOTAS = 100;
+
+  /** A refusal suggests no time that is further ahead. */
+  private static final long FURTHEST_LATER_MILLIS = Duration.ofDays(800).toMillis();
 
   /** Answers are stored by the position of their output, so those that are new come last. */
   NewRuns adding(List<String> newest) {
@@ -497,7 +501,9 @@ record NewRuns(
                     subject,
                     timeText(since),
                     missing.describe(),
-                    wayOut.isEmpty() ? howToDoWithout(since) : wayOut));
+                    wayOut.isEmpty()
+                        ? howToDoWithout(version, compiled.lookBack().startPoint().start(), since)
+                        : wayOut));
       }
       since = Deployment.STRANDED;
     } else if (PurgedRead.of(fleet, compiled.lookBack().firstRead()).orElse(null)
@@ -535,10 +541,16 @@ record NewRuns(
         options);
   }
 
-  private String howToDoWithout(long since) {
-    return readsAll(since)
-        ? ". Give it rules that look back less, or deploy it again with a `since`"
-        : ". Give the change a later time, whose look-back is kept";
+  /** The step doubles, since the look-back of a fixed window moves only at that window's end. */
+  private String howToDoWithout(ProgramVersion version, long start, long since) {
+    long lacking = readsAll(since) || start == Time.NEVER ? 0 : firstKept() - since;
+    for (long step = lacking; 0 < step && step < FURTHEST_LATER_MILLIS; step *= 2) {
+      if (analyses.firstFactOfChange(version, start + step) >= firstKept()) {
+        return ". Give the change a later time, whose look-back is kept, as that of %d is now"
+            .formatted(start + step);
+      }
+    }
+    return ". Give it rules that look back less, or deploy it again with a `since`";
   }
 
   private Source sourceOf(ProgramVersion version) {
