@@ -76,6 +76,8 @@ We first blamed the restart in that test, and were wrong: the same happened with
 The wrong guess was a bug too. A restored program's whole state counted as explained and its debts were gone, which did no harm while no runaway was ever saved. One that is saved at work now keeps its `Arrears`.
 The same run showed that the only program of a lane could keep a restarted twin from hearing its senders. `SavedRunawayTest` and `SlowReceiverTest` have all three.
 
+A sound table of ticks that pass between shards now has the limit that it always had on one shard: it stays on the heap, up to 512 MiB beyond what its facts earn. Ticks that are made in steps are exempt. We read that through and left it, since nothing tells such a table from the runaway.
+
 ## What stands in the way
 
 - A returning twin derives again all since its checkpoint, on one core for each stage. With 6.6 million parcels missed and its state on disk, that took 72 s, and the program worked for 80% of the time.
