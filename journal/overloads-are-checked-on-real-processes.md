@@ -17,7 +17,7 @@
 | `rate` | The emptied node was whole after 15 s. A close waited 0.65 s at most, and 490,187 answers were right at three nodes |
 | `busy-keys` | Whole after 6 s, and 181 answers were right |
 | `storm` | Whole after 19 and 10 s, and 1.2 million answers were right at three nodes |
-| `runaway` | RUNAWAY |
+| `runaway` | The killed node was whole after 36 s. The live program waited 0.67 s at most, and 5,778 answers were right |
 
 **Our slip.** It first demanded that the runaway be suspended. Three million scans had earned it hours of work, so the scene now deletes it.
 
