@@ -90,16 +90,18 @@ public final class Analyzer {
   }
 
   private static Result<Analysis> analyzeByEitherRangeEnds(Program program) {
-    Result<Analysis> result = analyzeOrRewrite(program);
+    Result<Analysis> result = analyzeOrRewrite(program, !SteppedRanges.areIn(program));
     if (result.value().isPresent() || !SteppedRanges.areIn(program)) {
       return result;
     }
     // A rule may need the longer wait, if its window ends just before its tick.
-    Result<Analysis> retried = analyzeOrRewrite(SteppedRanges.endingAtLimits(program));
+    Result<Analysis> retried = analyzeOrRewrite(SteppedRanges.endingAtLimits(program), false);
+    // Last, so that a program which is deployed with that longer wait keeps its stamps.
+    retried = retried.value().isPresent() ? retried : analyzeOrRewrite(program, true);
     return retried.value().isPresent() ? retried : result;
   }
 
-  private static Result<Analysis> analyzeOrRewrite(Program program) {
+  private static Result<Analysis> analyzeOrRewrite(Program program, boolean holdsReadsBack) {
     var asWritten = new Analyzer(program);
     Result<Analysis> result = asWritten.run(true);
     if (result.value().isPresent()) {
@@ -108,7 +110,7 @@ public final class Analyzer {
     Program rewritten = EarliestByNegation.rewrite(asWritten.program, asWritten.verdicts);
     Analyzer last = rewritten.equals(asWritten.program) ? asWritten : new Analyzer(rewritten);
     Result<Analysis> retried = last.equals(asWritten) ? result : last.run(true);
-    if (retried.value().isEmpty()) {
+    if (retried.value().isEmpty() && holdsReadsBack) {
       Program held = new TickRule(last.program, last.needs, last.verdicts).withReadsHeldBack();
       retried = held.equals(last.program) ? retried : new Analyzer(held).run(true);
     }
