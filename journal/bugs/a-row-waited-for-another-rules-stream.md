@@ -7,7 +7,7 @@
 **Cause.** `VersionGate` holds a row for the old version if that needs no further close. It took every depot's close of one stream for that, but the progress needs all of the program's streams.
 
 **Fix.** The row is held only so that all nodes agree on its `version`. So the gate now lets it pass if no earlier version that is still at work can give the same row: that version lacks the output, or the row's times put each of its derivations after that version's end.
-`LeastStamps` proves that from a rule's facts, ticks and plain negations, as "no stamp is before column 2 plus 3 h". Where it proves nothing, the row waits as before. No checker changed.
+`LeastStamps` proves that from a rule's facts, ticks and plain negations, as "no stamp is before column 2 plus 3 h". Where it proves nothing, the row waits as before. No checker changed. `JoinQuorumTest.aRowThatTheTwinsSealDifferently…` needs a row that waits at the gate, so its old rule now dates its rows 9 h later, and could give that row.
 
 **Tests.** `CatchUpTest.norDoesASealedRowWaitForAStreamThatOnlyAnotherRuleReads`. Seeds 1530404, 8530004, 8530040, 8530224, 8530817, 8530885 and 8530933 failed on this wait, and pass.
 

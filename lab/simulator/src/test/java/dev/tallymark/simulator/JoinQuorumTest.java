@@ -271,13 +271,16 @@ class JoinQuorumTest {
         .isLessThan(40 * HOUR);
   }
 
-  /** One twin's copy has waited for every depot, so it waits for the old version too. */
+  /**
+   * One twin's copy has waited for every depot, so it waits for the old version, which could give
+   * it.
+   */
   @Test
   void aRowThatTheTwinsSealDifferentlyIsNotTakenForLate() {
     fleet = new ScriptedFleet(3, 3, 1);
     var ann = new Reviser(fleet, "t0");
     Deployment program =
-        ann.deploy("p", ".decl out(at: time) .output out out(t) :- packed{at: t}.");
+        ann.deploy("p", ".decl out(at: time) .output out out(t + 9h) :- packed{at: t}.");
     assertThat(ann.replace(program, UNSEEN, 0)).isEqualTo(Reviser.done(0, "p"));
     fleet.scan("lost", "d000", HOUR, "arrive");
     fleet.settle();

@@ -162,7 +162,6 @@ class ShapeCostsTest {
       })
   void theWitnessesOfASlidingWindow(String aggregate) throws IOException {
     assertLinearInOneParcel(
-        600,
         ".decl out(k: symbol, at: time, d: symbol, n: number) .output out\n"
             + "out(k, t, d, n) :- scan{parcel: k, at: t}, %s.".formatted(aggregate));
   }
@@ -175,7 +174,6 @@ class ShapeCostsTest {
       })
   void aStateThatEachScanReplaces(String reader) throws IOException {
     assertLinearInOneParcel(
-        1_600,
         """
         .state on(p: symbol, d: symbol, since: time)
         +on(p, d, t) @ t :- scan{parcel: p, depot: d, at: t}.
@@ -185,13 +183,13 @@ class ShapeCostsTest {
   }
 
   /** The work for each row rises until the key has outgrown the first tries of its searches. */
-  private static void assertLinearInOneParcel(int journeys, String program) throws IOException {
+  private static void assertLinearInOneParcel(String program) throws IOException {
     Schema schema = ShapeCosts.schemaOf(HOME.resolve("examples/cookbook"));
     var subject =
         new Subject(
             new Source("program", program),
-            Workload.of(schema, Cookbook.traffic(journeys, ShapeCosts.HOURS, 1)),
-            Workload.of(schema, Cookbook.traffic(4 * journeys, ShapeCosts.HOURS, 1)));
+            Workload.of(schema, Cookbook.traffic(1_600, ShapeCosts.HOURS, 1)),
+            Workload.of(schema, Cookbook.traffic(6_400, ShapeCosts.HOURS, 1)));
     for (Way way : WAYS) {
       Growth growth = subject.growth(way);
       assertThat(growth.large().steps()).as("%s", way).isLessThan(5 * growth.small().steps());
