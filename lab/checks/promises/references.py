@@ -149,8 +149,8 @@ class References:
 
     def is_reported(self, time: int) -> bool:
         """The tally nodes finish a purge after the office."""
-        reply = self.fleet.call(self.fleet.tallies[0], "GET", "/v1/retention", token=self.fleet.admin)
-        return reply.status == 200 and json.loads(reply.text).get("purged_through", time - 1) >= time
+        reply = self.fleet.call(self.fleet.tallies[0], "GET", "/v1/retention")
+        return reply.status == 200 and (json.loads(reply.text).get("purged_through") or 0) >= time
 
     def last_look(self, end: int, seconds: float) -> None:
         if not self.run.scenario.wall:
