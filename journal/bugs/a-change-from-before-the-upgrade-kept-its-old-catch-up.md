@@ -6,7 +6,8 @@
 
 **Cause.** A change is planned when it is asked for, with its catch-up, and the catalog keeps those plans. The upgrade looked only for short sums and for waits with no value.
 
-**Fix.** A program whose newest run is of an earlier build, and that has another run, begins again as a new version. That makes its scheduled versions again too, for the same times. It goes the way of a wait with no value: the old runs go on until then, and also if no new version can be had.
+**Fix.** A program whose newest run is of an earlier build, and whose progress has not passed that run's beginning, begins again as a new version. That makes its scheduled versions again too, for the same times. It goes the way of a wait with no value: the old runs go on until then, and also if no new version can be had.
+Our first fix did that for any program with two runs. The stored fleets of formats 3 to 10 showed that a change which was over then got a needless version too.
 To plan only the catch-up again would not do, since the guard against a second total is in the version's own run. To stop the old runs at once would suspend right alerts whose facts have expired.
 
 **Test.** `EarlierFaultsTest.aChangeThatAnEarlierBuildHasScheduledIsPlannedAgainOnce`, with a mutant. The finder's script holds on a fleet of 9e5374a43.

@@ -105,11 +105,11 @@ final class Plans {
   /** Whether the run, if it has to start again, cannot just get another plan. */
   boolean needsANewVersion(Deployment run) {
     return !run.canBePlannedAgain()
-        || isOutdated(run)
+        || of(run).isDelayedWrongly()
         || of(run).unusable().filter(Planned.Unusable::needsANewVersion).isPresent();
   }
 
-  /** It may go wrong, but is left to run if it can have no new version. */
+  /** It may go wrong, but is left to run unless it gets a new version. */
   private boolean isOutdated(Deployment run) {
     return of(run).isDelayedWrongly() || EarlierFaults.hasAChangeUnderWay(run);
   }

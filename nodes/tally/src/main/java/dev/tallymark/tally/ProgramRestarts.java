@@ -5,6 +5,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.EarlierFaults;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.QuestionName;
@@ -62,6 +63,10 @@ final class ProgramRestarts {
       mend(program, () -> {});
       return;
     }
+    if (plans.of(program).unusable().isEmpty() && EarlierFaults.hasAChangeUnderWay(program)) {
+      mendUnlessPast(program, program.tenure().from(), () -> {});
+      return;
+    }
     attempt(
         program,
         (progress, done) ->
@@ -110,10 +115,15 @@ final class ProgramRestarts {
   }
 
   private void mend(Deployment run, Runnable whenRefused) {
+    mendUnlessPast(run, Time.FOR_EVER, whenRefused);
+  }
+
+  private void mendUnlessPast(Deployment run, long time, Runnable whenRefused) {
     attempt(
         run,
-        (_, done) -> {
-          if (catalog.current().programs().get(run.name()) instanceof Deployment whole
+        (progress, done) -> {
+          if (progress <= time
+              && catalog.current().programs().get(run.name()) instanceof Deployment whole
               && !QuestionName.isQuestion(whole.name())
               && whole.runs().anyMatch(one -> one.id() == run.id())) {
             replacements.mend(whole, run, done);
