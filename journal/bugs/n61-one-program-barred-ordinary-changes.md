@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | A program read a reference as of each pickup, and waited for its `due`. A finished pickup that was due next year barred every change, and a write-off did so for good | The shards could not tell which waits were open. The reference's row passed for a fact that might be the older one, and a candidate that had moved between shards for one that might be under way | A reference's row never expires, so the pickup is the oldest. After a short wait, the candidates of old facts have all moved |
 | A table just after a resume suspended the reader "for facts that are gone" | The old version was planned from the least progress of any node, and one had lost its disk and was still copying. The resume had no part in it | Such a change gets 503 until that node has caught up |
-| An edit that was put off with a later `start` kept its earlier one, and the call succeeded | The same rules make no version | 422, with the way to put it off |
+| An edit that was put off with a later `start` kept its earlier one, and the call succeeded | The same rules make no version | 422, with the way to put it off. The promise is that it overrides the earlier one, so that stays a known bug (`RefusalsOfChangesTest.whichShouldJust…`). It would take a fence at the earlier time |
 | A version whose look-back had expired was refused with no remedy | | The reply names one |
 
 **A wrong guess.** We first wrote the read in the rule that waits. Under a retention such a program is refused at its deploy, so only a read in a rule of its own matters.

@@ -15,7 +15,7 @@
 
 **The first guess** for the lost row was to let a row pass if any of its times is still awaited. That would have given the history of every join of two scans again after a wider filter.
 
-**The checkers.** `mayBeASecondTotal` let one earlier total excuse any row within twelve hours, or with one fact in common, wherever a text had `start_of`. It now excuses only the nearest row, and not for hours or minutes. `Comparison` demanded one `version` at all nodes for streamed rows too, which the guarantees [cannot promise](m15-an-answer-changed-its-version.md). It now follows their words (seeds 7410004 and 1530246).
+**The checkers.** `mayBeASecondTotal` let one earlier total excuse any row within twelve hours, or with one fact in common, wherever a text had `start_of`. It now excuses only the nearest row, and not for hours or minutes. `Comparison` demanded one `version` at all nodes for streamed rows too, which the guarantees [cannot promise](m15-an-answer-changed-its-version.md). It now lets such rows differ (seeds 7410004 and 1530246). It is looser than the guarantees in two ways. It also passes a row whose wait for every depot ends before the change, which the logs do not hold back either, and the known issues say so. And it takes that wait, and whether the row caught up, from the product's own answer.
 
 The checker of refusals excused every refusal of a text that reads all history, and of a suspended one. It now tries the remedy. If `handover=false` would pass, an old wait must be open on an expired fact. That also ends its false alarm for a wait on a tick. One excuse that follows the product stays: a suspended version lists no waits. So does the leave for a wide catch-up, whose look-back is that of all outputs together. The oracle now takes a target's variable for a witness, as in `max u % 7` with `u` in the head.
 

@@ -50,6 +50,18 @@ class RefusalsOfChangesTest {
   }
 
   @Test
+  @KnownBug("an edit with a later start")
+  void whichShouldJustOverrideTheEarlierOne() {
+    Deployment program = ann.deploy("p", Reviser.hits("arrive"));
+    close(HOUR);
+    ann.replace(program, Reviser.hits("depart"), 3 * HOUR);
+
+    assertThat(ann.replace(program, Reviser.hits("depart"), 6 * HOUR))
+        .as("an edit with a later start")
+        .isEqualTo(Reviser.done(6 * HOUR, "p"));
+  }
+
+  @Test
   void anEditWhileASiteIsSilentThatIsThenWrittenOff() {
     Deployment program = ann.deploy("p", QUIET.formatted("arrive", "1d"));
     Deployment untouched = ann.deploy("untouched", QUIET.formatted("arrive", "1d"));

@@ -121,6 +121,31 @@ class TablesThatMoveTotalsTest {
   }
 
   @Test
+  @KnownBug("the dates that have rows")
+  void aDayBesideTheDayBeforeKeepsItsTotal() {
+    put("zone", "UTC");
+    Deployment program =
+        ann.deploy(
+            "p",
+            """
+            .decl daily(depot: symbol, start: time, zone: symbol, scans: number)
+            daily(d, w, z, n) :- zone(d, z), tick(1h, w), w = start_of(w, "day", z),
+                n = count : { scan{depot: d, at: u}, w <= u, u <= end_of(w, "day", z) }.
+            .decl o(depot: symbol, day: symbol, scans: number, before: number) .output o
+            o(d, format_time(w, "%F", z), n, m) :- daily(d, w, z, n), daily(d, v, z, m), w - 26h < v, v < w.
+            """);
+    scans("P", 70, 94, 95, 118, 142, 143);
+    close(146);
+    ann.putTable("zone", List.of(List.of("d000", "Asia/Dubai")));
+    close(200);
+
+    assertThat(fleet.rows(program))
+        .map(row -> row.get(1))
+        .as("the dates that have rows")
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void aLongerLatenessPassesAndCountsNoGroupAgain() {
     put("span", 5 * HOUR);
     Deployment program = ann.deploy("p", FIRST_HOURS);
