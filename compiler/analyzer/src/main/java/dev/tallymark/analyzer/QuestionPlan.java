@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 
 /**
  * The plan of a one-off question.
@@ -43,8 +44,19 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
   /** The same for rules that are parts of an accepted program, which may be rewritten further. */
   public static Result<QuestionPlan> ofProbe(
       Program parts, Layout layout, StartPoint asked, long expiredThrough) {
+    return ofProbe(parts, layout, asked, expiredThrough, expiredThrough);
+  }
+
+  /** The references' past may be gone through a later time than the facts are. */
+  public static Result<QuestionPlan> ofProbe(
+      Program parts, Layout layout, StartPoint asked, long expiredThrough, long purgedThrough) {
     return Compiler.analyze(parts, layout, asked)
-        .then(run -> plan(run.asProbe(), layout, kept(run.analysis(), asked, expiredThrough)));
+        .then(
+            run ->
+                plan(
+                    run.asProbe(),
+                    layout,
+                    kept(run.analysis(), asked, expiredThrough, purgedThrough)));
   }
 
   /**
@@ -131,23 +143,36 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
         .then(compiled -> Result.of(new QuestionPlan(compiled, covered), List.of()));
   }
 
-  private static StartPoint kept(Analysis analysis, StartPoint asked, long expiredThrough) {
+  private static StartPoint kept(Analysis analysis, StartPoint asked, long goneThrough) {
+    return kept(analysis, asked, goneThrough, it -> Math.min(it.earliest(), it.firstRead()));
+  }
+
+  private static StartPoint kept(
+      Analysis analysis, StartPoint asked, long expiredThrough, long purgedThrough) {
+    StartPoint ofFacts = kept(analysis, asked, expiredThrough);
+    return purgedThrough > expiredThrough
+        ? kept(analysis, ofFacts, purgedThrough, LookBack::firstRead)
+        : ofFacts;
+  }
+
+  private static StartPoint kept(
+      Analysis analysis, StartPoint asked, long expiredThrough, ToLongFunction<LookBack> reads) {
     if (expiredThrough == Time.NEVER) {
       return asked;
     }
     StartPoint narrow = FirstFact.narrow(analysis, asked);
-    if (firstRead(analysis, narrow, asked.start()) > expiredThrough) {
+    if (reads.applyAsLong(lookBack(analysis, narrow, asked.start())) > expiredThrough) {
       return asked;
     }
     long start = Math.max(asked.start(), expiredThrough);
     // Where the last step would have ended, had it only made up for the shortfall.
     long least = start;
     for (long leastStep = 1; start <= LookBack.LAST_CLOCK; leastStep *= GROWTH) {
-      long first = firstRead(analysis, narrow, start);
+      long first = reads.applyAsLong(lookBack(analysis, narrow, start));
       if (first > expiredThrough) {
         for (int i = 0; least < start && i < HALVINGS; i++) {
           long middle = least + (start - least) / 2;
-          if (firstRead(analysis, narrow, middle) > expiredThrough) {
+          if (reads.applyAsLong(lookBack(analysis, narrow, middle)) > expiredThrough) {
             start = middle;
           } else {
             least = middle + 1;
@@ -169,10 +194,8 @@ public record QuestionPlan(Compiler.Compiled compiled, StartPoint covered) {
         : asked;
   }
 
-  private static long firstRead(Analysis analysis, StartPoint facts, long start) {
-    LookBack needed =
-        RestrictedProgram.of(analysis, new StartPoint(start, facts.since(), facts.scope()))
-            .lookBack();
-    return Math.min(needed.earliest(), needed.firstRead());
+  private static LookBack lookBack(Analysis analysis, StartPoint facts, long start) {
+    return RestrictedProgram.of(analysis, new StartPoint(start, facts.since(), facts.scope()))
+        .lookBack();
   }
 }

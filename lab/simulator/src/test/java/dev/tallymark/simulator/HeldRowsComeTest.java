@@ -38,6 +38,33 @@ class HeldRowsComeTest {
   }
 
   @Test
+  void itSaysThatItLacksTheChangesWhichTheOfficeHasNotClosed() {
+    Deployment program = behindAnOpenChange();
+    var replies = new ArrayList<Optional<Tally.Held>>();
+    fleet.nodes.tally("t0").call(node -> node.held(program, replies::add));
+    fleet.nodes.settle();
+
+    assertThat(replies.getFirst().orElseThrow().complete()).isFalse();
+  }
+
+  @Test
+  @KnownBug("Expecting value to be true")
+  void andTakesThemIn() {
+    assertThat(heldUntilClosed(behindAnOpenChange(), OfficeFleet.OFFICE, 6_000))
+        .containsExactly(List.of("p1", "gold"));
+  }
+
+  private Deployment behindAnOpenChange() {
+    Deployment program = fleet.withOffice().deploy("p", ReferenceCampaignTest.SHAPES.getFirst());
+    fleet.close(2_000, "d000", "d001", OfficeFleet.OFFICE);
+    fleet.change("account", false, "c1", 2_500L, "gold", 1L);
+    fleet.send("booked", "p1", "d000", 3_000L, "c1");
+    fleet.close(6_000, "d000", "d001");
+    fleet.nodes.settle();
+    return program;
+  }
+
+  @Test
   void alsoAfterAnEditOfAState() {
     alsoAfterEditsOfAState("0s", 1);
   }

@@ -7,6 +7,7 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.link.LogEnd;
 import dev.tallymark.seal.Mark;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Tells a tally node where the committed log ends, so that a question can cover all of it. */
 final class LogEndReplies {
@@ -20,6 +21,17 @@ final class LogEndReplies {
               var asked = LogEnd.Request.decode(body);
               if (log.leads() && catalog.current().tallies().contains(from)) {
                 LogEnd end = endOf(log, asked.round());
+                if (catalog
+                    .current()
+                    .office()
+                    .filter(it -> it.nodes().contains(host.name()))
+                    .isPresent()) {
+                  end =
+                      end.withFirstOpen(
+                          IntStream.range(0, end.closes().size())
+                              .mapToObj(index.references().open()::firstClock)
+                              .toList());
+                }
                 LogEnd reply = asked.wantsOldest() ? end.withOldest(index.oldestClock()) : end;
                 host.network().send(from, Topic.LOG_END, reply.encode());
               }

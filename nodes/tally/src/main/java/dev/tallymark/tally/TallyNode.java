@@ -311,9 +311,23 @@ public final class TallyNode implements Tally {
                       .gather(),
               this,
               answers,
-              done)
+              held ->
+                  held.ifPresentOrElse(
+                      it -> checkAtOffice(it, owing, done), () -> done.accept(held)))
           .gather();
     }
+  }
+
+  /** The twins do not have the changes that the office has yet to close. */
+  private void checkAtOffice(Held held, List<Deployment> runs, Consumer<Optional<Held>> done) {
+    questions.findOpenChanges(
+        runs.stream().map(this::planOf).toList(),
+        held.supposed(),
+        areAny ->
+            done.accept(
+                Optional.of(
+                    new Held(
+                        held.rows(), held.complete() && !areAny, held.supposed(), held.capped()))));
   }
 
   @Override

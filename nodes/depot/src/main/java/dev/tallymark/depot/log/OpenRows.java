@@ -7,6 +7,7 @@ import dev.tallymark.node.Space;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,6 +34,17 @@ public final class OpenRows {
   /** Whether one has a clock after one time, and no later than another. */
   public boolean hasAny(int stream, long after, long through) {
     return !disk.scan(after(stream, after), after(stream, through), 1, 1).isEmpty();
+  }
+
+  /** The earliest clock of one, or for ever. */
+  public long firstClock(int stream) {
+    int start = IndexKeys.REFERENCE_OPEN.key(stream).size();
+    return disk
+        .scan(prefix(stream, Time.NEVER).toBytes(), after(stream, Time.FOR_EVER), 1, 1)
+        .stream()
+        .mapToLong(item -> ByteBuffer.wrap(item.key()).getLong(start) ^ Long.MIN_VALUE)
+        .findFirst()
+        .orElse(Time.FOR_EVER);
   }
 
   /** The same of those that follow a row. */

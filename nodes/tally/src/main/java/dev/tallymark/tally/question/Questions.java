@@ -7,6 +7,7 @@ import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
@@ -139,6 +140,23 @@ public final class Questions {
         withOffice ? DepotPoll.Ends.WITH_OFFICE : DepotPoll.Ends.ALONE,
         asked,
         polled -> done.accept(polled.logs()));
+  }
+
+  /** Calls back once, and says whether the office has changes up to a time that these runs lack. */
+  public void findOpenChanges(List<Planned> runs, long through, Consumer<Boolean> done) {
+    if (runs.stream().noneMatch(run -> run.plan().readsAReference())) {
+      done.accept(false);
+      return;
+    }
+    pollSites(
+        Depots.OFFICE,
+        true,
+        logs ->
+            done.accept(
+                logs.hasOpenChanges(
+                    runs.stream().flatMap(run -> run.streams().stream()).mapToInt(stream -> stream),
+                    through,
+                    ClosingClock.allowanceOf(catalog.current(), genesis).isPresent())));
   }
 
   /** The same, with each depot's oldest fact. */

@@ -76,13 +76,20 @@ record Probes(
   private record Settings(
       StartPoint facts,
       long expiredThrough,
+      long factsExpiredThrough,
       Layout.Fleet ofProgram,
       boolean hasLooseTicks,
       Map<String, Integer> samples,
       Optional<SentValues> trial) {
     Settings asTrialAgainst(SentValues allowed) {
       return new Settings(
-          facts, expiredThrough, ofProgram, hasLooseTicks, samples, Optional.of(allowed));
+          facts,
+          expiredThrough,
+          factsExpiredThrough,
+          ofProgram,
+          hasLooseTicks,
+          samples,
+          Optional.of(allowed));
     }
 
     Result<QuestionPlan> plan(Program probe, Layout asked) {
@@ -94,7 +101,7 @@ record Probes(
       }
       return (hasLooseTicks
               ? QuestionPlan.withLooseTicks(probe, layout, facts, expiredThrough)
-              : QuestionPlan.ofProbe(probe, layout, facts, expiredThrough))
+              : QuestionPlan.ofProbe(probe, layout, facts, factsExpiredThrough, expiredThrough))
           .then(plan -> Result.of(limited(plan.sampling(samples)), List.of()));
     }
 
@@ -132,7 +139,7 @@ record Probes(
    * @param expiredThrough the probe leaves out the answers that would read facts up to this time
    */
   Outcome run(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    var settings = new Settings(facts, expiredThrough, layout, false, Map.of(), Optional.empty());
+    var settings = settings(expiredThrough, false, Map.of());
     return run(probe, settings, localWork().forQuestions(), enough);
   }
 
@@ -143,14 +150,20 @@ record Probes(
       LocalWork where,
       long expiredThrough,
       Predicate<ProbeRows> enough) {
-    var settings = new Settings(facts, expiredThrough, layout, false, samples, Optional.empty());
+    var settings = settings(expiredThrough, false, samples);
     return run(probe, settings, Optional.of(where), enough);
   }
 
   /** For a probe that lacks the wait for some tick. That a row is missing then shows nothing. */
   Outcome runWithLooseTicks(Program probe, long expiredThrough, Predicate<ProbeRows> enough) {
-    var settings = new Settings(facts, expiredThrough, layout, true, Map.of(), Optional.empty());
+    var settings = settings(expiredThrough, true, Map.of());
     return run(probe, settings, localWork().forQuestions(), enough);
+  }
+
+  private Settings settings(long goneThrough, boolean hasLooseTicks, Map<String, Integer> samples) {
+    long ofFacts = Math.min(goneThrough, caller.fleet().retention().expiredThrough());
+    return new Settings(
+        facts, goneThrough, ofFacts, layout, hasLooseTicks, samples, Optional.empty());
   }
 
   private QuestionRun start(Program probe, Settings settings, Optional<LocalWork> localWork) {

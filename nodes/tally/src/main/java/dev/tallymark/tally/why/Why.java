@@ -2,6 +2,7 @@ package dev.tallymark.tally.why;
 
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Planner;
+import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.offsite.SentValues;
@@ -12,12 +13,14 @@ import dev.tallymark.engine.query.Saturating;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
+import dev.tallymark.node.fleet.ClosingClock;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Handover.KeyScope;
@@ -80,6 +83,9 @@ public final class Why {
 
   /** Or one that it was still waiting on when it was stopped. */
   private boolean leavesLater;
+
+  /** Whether the office is behind the depots, with changes that no probe has seen. */
+  private boolean lacksOpenChanges;
 
   /** The stamp of the row, if a probe of this version has derived it. */
   private long derivedAt = Time.NEVER;
@@ -508,6 +514,7 @@ public final class Why {
             new StartPoint(
                 outcome.covered().start(), outcome.covered().since(), probes.facts().scope());
         unreachable.addAll(logs.silent());
+        lacksOpenChanges = lacksOpenChanges(logs);
         if (!explainsAbsence && unreachable.isEmpty()) {
           return Optional.empty();
         }
@@ -709,6 +716,9 @@ public final class Why {
       return grown(
           verdict, withShownKeysDisclosed(fates), MAX_CANDIDATES, tree::candidate, awaits, tree);
     }
+    if (lacksOpenChanges) {
+      awaits = Stream.concat(awaits.stream(), Stream.of(Reference.OFFICE)).distinct().toList();
+    }
     Verdict verdict = awaits.isEmpty() ? Verdict.NO_CANDIDATE : Verdict.WAITING;
     return new Explanation(
         verdict,
@@ -781,6 +791,16 @@ public final class Why {
   }
 
   /** Whether the probe has had every fact that the program itself may have had. */
+  private boolean lacksOpenChanges(DepotLogs logs) {
+    Schema schema = caller.genesis().schema();
+    return logs.hasOpenChanges(
+        subject.program().rules().stream()
+            .flatMap(rule -> Literals.atoms(rule.body()).stream())
+            .mapToInt(atom -> schema.streamNumber(atom.relation())),
+        logs.closes().horizon(),
+        ClosingClock.allowanceOf(fleet, caller.genesis()).isPresent());
+  }
+
   private boolean hasSeenAllFacts() {
     return unreachable.isEmpty()
         && covered.equals(probes.facts())

@@ -3,7 +3,6 @@ package dev.tallymark.node.link;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Mark;
 import dev.tallymark.seal.Out;
-import dev.tallymark.seal.Time;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -13,12 +12,19 @@ import java.util.OptionalLong;
  * @param round as the tally node gave it
  * @param closes by stream number
  * @param horizon the greatest finite close
- * @param newest the latest clock of a fact, or finite close. It is for ever if the depot's build
- *     does not say.
+ * @param newest the latest clock of a fact, or finite close.
  * @param oldest the earliest clock of a fact, if that was asked for and there is one
+ * @param firstOpen at the office, by stream: the earliest clock of a change that no close covers
+ *     yet, or for ever
  */
 public record LogEnd(
-    long round, long position, List<Long> closes, long horizon, long newest, OptionalLong oldest) {
+    long round,
+    long position,
+    List<Long> closes,
+    long horizon,
+    long newest,
+    OptionalLong oldest,
+    List<Long> firstOpen) {
   public record Request(long round, boolean wantsOldest) {
     public byte[] encode() {
       return new Out().fixed(round).flag(wantsOldest).toBytes();
@@ -31,11 +37,15 @@ public record LogEnd(
   }
 
   public LogEnd(long round, long position, List<Long> closes, long horizon, long newest) {
-    this(round, position, closes, horizon, newest, OptionalLong.empty());
+    this(round, position, closes, horizon, newest, OptionalLong.empty(), List.of());
   }
 
   public LogEnd withOldest(OptionalLong time) {
-    return new LogEnd(round, position, closes, horizon, newest, time);
+    return new LogEnd(round, position, closes, horizon, newest, time, firstOpen);
+  }
+
+  public LogEnd withFirstOpen(List<Long> clocks) {
+    return new LogEnd(round, position, closes, horizon, newest, oldest, clocks);
   }
 
   /** A stream that was added since the depot's last close is closed as {@link Mark#of} says. */
@@ -51,8 +61,9 @@ public record LogEnd(
             .list(closes, (close, out) -> out.signed(close))
             .signed(horizon)
             .signed(newest);
+    bytes.flag(oldest.isPresent());
     oldest.ifPresent(bytes::signed);
-    return bytes.toBytes();
+    return bytes.list(firstOpen, (clock, out) -> out.signed(clock)).toBytes();
   }
 
   public static LogEnd decode(byte[] body) {
@@ -62,7 +73,8 @@ public record LogEnd(
         in.natural(),
         in.list(In::signed),
         in.signed(),
-        in.hasMore() ? in.signed() : Time.FOR_EVER,
-        in.hasMore() ? OptionalLong.of(in.signed()) : OptionalLong.empty());
+        in.signed(),
+        in.flag() ? OptionalLong.of(in.signed()) : OptionalLong.empty(),
+        in.list(In::signed));
   }
 }
