@@ -11,8 +11,6 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | new | [One short disk](overload-on-nearly-full-disks.md) suspends normal programs at every node, and a disk that is quite full keeps its node from starting | `AnswersFillDiskTest.norIsANormalOne`, and none |
 | N61 | A finished pickup that was due next year bars every change of a program that waits at the depots | `RefusalsOfChangesTest.butAFinishedPickup…` |
 | N41 | Answers wait for depots or streams that they do not need | `CrowdedPaceTest.andSoItDoesWithNoRoomAtAll` and three in `NeedlessWaitsTest`, which were there already |
-| M24 | The seal of a tuple that holds gets 410 | `SealsOfTuplesTest` |
-| M24 | `versions` names the wrong table | none |
 | new | [Live programs lag while thousands backfill](live-programs-lag-beside-a-mass-backfill.md) | `CutsBesideBackfillsTest` |
 | new | A retired depot's row is stamped with its distant deadline, and no version may begin before that | `ChangesAfterADepotEndsTest.aRetiredDepotsDistantDeadline…` |
 

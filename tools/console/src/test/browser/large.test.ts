@@ -32,7 +32,10 @@ describe.skipIf(hasTls)("with 600 depots and 3,000 programs", () => {
 
   test("every depot has its square, and the furthest behind is first", async () => {
     await open("Why not yet");
-    await rows(page, "Programs").getByText("d417 and 1 more, for 2 h 24 min").first().waitFor();
+    await rows(page, "Programs")
+      .getByText("d417 and 1 more, whose close has stood still for 2 h 24 min")
+      .first()
+      .waitFor();
     expect(await page.locator(".map .square").count()).toBe(600);
     expect(await rows(page, "Furthest behind").first().innerText()).toContain("d417");
     await shoot(page, "large-why");

@@ -68,6 +68,25 @@ class LostOfficeTest {
   }
 
   @Test
+  @KnownBug("the office's health")
+  void orFromBeforeOneThatHasNotEnded() {
+    fleet.retain(16_000);
+    deployAfter(0, "tiers", TIERS);
+    fleet.change("account", false, "ann", 5_000L, "basic", 1L);
+    fleet.close(200_000, OFFICE);
+    FakeDisk.Copy backup = backUp();
+    fleet.close(100_000, "d000", "d001");
+    long before = fleet.nodes.member("office-a").node().log().length();
+    fleet.nodes.world.runUntil(
+        () -> fleet.nodes.member("office-a").node().log().length() > before + 2, 60_000);
+    fleet.nodes.world.run(100);
+
+    lose(backup);
+
+    assertThat(health("office-a")).as("the office's health").isInstanceOf(Health.Serving.class);
+  }
+
+  @Test
   void alsoFromBeforeTwoThatFollowEachOther() {
     fleet.retain(16_000);
     deployAfter(0, "tiers", TIERS);

@@ -1,5 +1,4 @@
 package dev.tallymark.simulator;
-import dev.tallymark.oracle.Fact;
 
 import static dev.tallymark.simulator.OfficeFleet.OFFICE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Site;
+import dev.tallymark.oracle.Fact;
 import dev.tallymark.tally.why.Explanation;
 import dev.tallymark.tally.why.Explanation.Verdict;
 import java.util.List;
@@ -54,8 +54,7 @@ class WhyOfReferencesTest {
   }
 
   private void change(String reference, long clock, Object... values) {
-    fleet.play(
-        new Fact(reference, OFFICE, clock, Values.decode(OfficeFleet.row(false, values))));
+    fleet.play(new Fact(reference, OFFICE, clock, Values.decode(OfficeFleet.row(false, values))));
   }
 
   private void closeDepots(long through) {
