@@ -24,4 +24,4 @@ A program that is deployed meanwhile goes to the new shards, so it can bar only 
 
 **What is left.** An expiry that the leader admits while the resharding's own entry is being committed can still take a state's first fact. The program is then named as `blocked`, and a cancel ends it.
 
-**Cost.** The call analyses each program whose first facts are gone, on four threads. A fleet's first expiry waits for a resharding's backfills.
+**Cost.** The call analyses each program whose first facts are gone, on four threads. Expiry waits until each program that has lost no fact yet has moved, also one with a short look-back, which could do without. Beside a silent depot that can be long, and it is a known issue. To hold only for runs that read from their program's first fact would cure most of it, and was not tried.

@@ -5,18 +5,22 @@
 | run | what broke | cause | fix |
 | --- | --- | --- | --- |
 | 1 | Both survivors stood in, one filled its disk and could not open its store again, and the catalog lost its quorum for good | A copy of 38 MiB "fitted" into 73, beside the node's own twin | A stand-in must keep [room to spare](a-node-with-no-room-stood-in.md) |
-| 2 | Nobody stood in, and no alert was late while the node was away. When it returned, the critical alert was suspended at every node | Its rows took its last room while it caught up. `DiskGuard` blamed whichever program had then had 8 MiB of answers | A critical program is stopped only if its answers are at least 32 MiB, and half of the room that was lost |
+| 2 | Nobody stood in, and no alert was late while the node was away. When it returned, the critical alert was suspended at every node | Its rows took its last room while it caught up. `DiskGuard` blamed whichever program had then had 8 MiB of answers | None. See below |
 | 3, with only that node's disk short, and a second node killed later | nothing | | |
 
 No run gave a false alert.
 
-**Test.** `AnswersFillDiskTest.aCriticalProgramIsNotStopped…`, with a mutant, and `itIsIfItsOwnAnswersTakeTheRoom`.
+**Three tries at the second failed,** and were undone. Each stopped a critical program only if answers were half of the room that had been lost.
 
-**A wrong first try** weighed the answers against all the room lost since the disk became short. One large file then excused a real hog for good. Now only the last minute before the reserve counts.
+| it weighed | what went wrong |
+| --- | --- |
+| one program against all the loss since the disk became short | One large file excused a real hog for good |
+| one program against the last minute's loss | An independent, model-written attempt to break it showed that four which filled the disks together were never stopped |
+| all critical programs together | It passed in the simulator. On real disks those four still took a twin's node to 0 MiB, probably since outboxes and the store's own log take more room than the answers |
 
-**Cost.** A node whose disk something else has filled can now be filled to the end by critical answers. It then gives 503 until it has room, and the others go on.
+To fill every disk is worse than to suspend a program, so the old rule stays. `AnswersFillDiskTest` has the open cases as known bugs, and two tests of hogs for the next try.
 
 **Still open.** Both are known issues.
 
-- One short disk still suspends programs of the lower lanes at every node. The node should rather stop taking their answers, and copy them later. That needs a way back for a receiver that has refused, and was not tried.
+- One short disk suspends programs at every node. The node should rather stop taking their answers, and copy them later. That needs a way back for a receiver that has refused, and was not tried.
 - A node whose disk is quite full cannot open its store, since RocksDB first writes its log into a table. So it cannot delete what it no longer needs, which was 44 MiB at another node's restart. A file kept for that moment would help only once, and was not tried.

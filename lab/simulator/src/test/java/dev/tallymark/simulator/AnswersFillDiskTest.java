@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -121,12 +122,13 @@ class AnswersFillDiskTest {
   }
 
   @Test
+  @KnownBug("at a node with room")
   void aCriticalProgramIsNotStoppedForADiskThatSomethingElseHasFilled() {
-    Deployment alert = deployCritical();
+    Deployment alert = deployCritical("critical", HOG);
     fleet.tally("t2").disk().setFreeBytes(50 << 20);
     scan(12);
 
-    assertThat(fleet.tally("t0").node().suspended(alert)).isEmpty();
+    assertThat(fleet.tally("t0").node().suspended(alert)).as("at a node with room").isEmpty();
     assertThat(fleet.progressOf("t0", alert)).isEqualTo(36 * HOUR);
   }
 
@@ -144,7 +146,7 @@ class AnswersFillDiskTest {
   void itIsIfItsOwnAnswersTakeTheRoom() {
     FakeDisk disk = fleet.tally("t2").disk();
     disk.setFreeBytes(150 << 20);
-    Deployment hog = deployCritical();
+    Deployment hog = deployCritical("critical", HOG);
     for (int i = 0; i < 60 && fleet.tally("t0").node().suspended(hog).isEmpty(); i++) {
       fleet.scan("p" + i, "d000", (3 * i + 1) * HOUR, "arrive");
       fleet.close((3 * i + 3) * HOUR, "d000");
@@ -155,12 +157,30 @@ class AnswersFillDiskTest {
     assertThat(fleet.tally("t0").node().suspended(hog)).get().asString().contains("fill the disk");
   }
 
-  private Deployment deployCritical() {
+  @Test
+  void soAreSeveralThatTakeItTogetherButNotASmallOneBesideThem() {
+    FakeDisk disk = fleet.tally("t2").disk();
+    disk.setFreeBytes(160 << 20);
+    List<Deployment> hogs =
+        Stream.of("a", "b", "c", "d").map(name -> deployCritical(name, HOG)).toList();
+    Deployment alert = deployCritical("alert", ScriptedFleet.QUIET);
+    for (int i = 0; i < 16; i++) {
+      fleet.scan("p" + i, "d000", (3 * i + 1) * HOUR, "arrive");
+      fleet.close((3 * i + 3) * HOUR, "d000");
+      fleet.settle();
+      disk.setFreeBytes((152L - 8 * i) << 20);
+    }
+
+    assertThat(hogs).allMatch(hog -> fleet.tally("t0").node().suspended(hog).isPresent());
+    assertThat(fleet.answers("t0", alert)).hasSize(16);
+  }
+
+  private Deployment deployCritical(String name, String source) {
     fleet.catalog.apply(
-        new Change.AddProgram("critical", HOG, 0, true)
+        new Change.AddProgram(name, source, 0, true)
             .with(ProgramOptions.DEFAULT.withPriority(Priority.CRITICAL)));
     fleet.settle();
-    return Objects.requireNonNull(fleet.catalog.fleet().programs().get("critical"));
+    return Objects.requireNonNull(fleet.catalog.fleet().programs().get(name));
   }
 
   @Test

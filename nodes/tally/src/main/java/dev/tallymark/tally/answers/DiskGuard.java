@@ -16,9 +16,6 @@ import java.util.function.Supplier;
  * Once the disk is short it counts what comes for each program. When an author has had a good part
  * of the room that is left, those of their programs that go on writing more than their share are
  * stopped. So a program that writes little is never stopped for another's answers.
- *
- * <p>A program stops at every node. So a critical one is stopped only if its own answers have taken
- * the room. If something else fills the disk, that costs this node and not the fleet's alerts.
  */
 final class DiskGuard {
   private static final long SHORT_BYTES = 2L << 30;
@@ -38,15 +35,11 @@ final class DiskGuard {
   /** A disk that has lost no room in this time is not being filled, since answers also expire. */
   private static final long STEADY_MILLIS = 600_000;
 
-  /** What took the room is judged from at most so long before the reserve was reached. */
-  private static final long BLAME_MILLIS = 60_000;
-
   private static final long REPEAT_MILLIS = 500;
 
   private static final class Written {
     final String author;
     long bytes;
-    long criticalBytes;
     long stopAgainAt = Long.MIN_VALUE;
 
     Written(String author) {
@@ -65,8 +58,6 @@ final class DiskGuard {
   private final Map<String, Long> authors = new HashMap<>();
   private long all;
   private long mostFree;
-  private long freeBeforeBlame;
-  private long blamedSince;
   private long lookedAt;
   private long freeAtLook = Long.MAX_VALUE;
 
@@ -81,7 +72,6 @@ final class DiskGuard {
     this.fleet = fleet;
     this.stop = stop;
     mostFree = freeBytes.getAsLong();
-    freeBeforeBlame = mostFree;
     lookedAt = clock.steadyMillis();
   }
 
@@ -96,44 +86,25 @@ final class DiskGuard {
       authors.clear();
       all = 0;
     }
-    if (!isShort || (free >= RESERVE_BYTES && clock.steadyMillis() - blamedSince > BLAME_MILLIS)) {
-      programs.values().forEach(one -> one.criticalBytes = 0);
-      freeBeforeBlame = free;
-      blamedSince = clock.steadyMillis();
-    }
-    if (!isShort) {
+    if (!isShort || (run.priority() == Priority.CRITICAL && free >= RESERVE_BYTES)) {
       return;
     }
     long more = bytes.getAsLong();
     Written own = programs.computeIfAbsent(run.origin(), _ -> new Written(run.author()));
-    boolean fills =
-        run.priority() == Priority.CRITICAL
-            ? takesTheReserve(own, more, free)
-            : exceedsItsShare(own, more, free);
-    if (fills && clock.steadyMillis() >= own.stopAgainAt) {
+    own.bytes += more;
+    all += more;
+    long ofAuthor = authors.merge(own.author, more, Long::sum);
+    long allowed = Math.max(LEAST_ALLOWED_BYTES, (free - RESERVE_BYTES) / AUTHOR_PART);
+    if (clock.steadyMillis() >= own.stopAgainAt
+        && ((ofAuthor > allowed
+                && own.bytes > allowed / count(one -> one.author().equals(own.author)))
+            || (all > AUTHORS * allowed && own.bytes > AUTHORS * allowed / count(_ -> true)))) {
       own.stopAgainAt = clock.steadyMillis() + REPEAT_MILLIS;
       stop.accept(
           run,
           "its answers would fill the disk of a tally node, which has %d MiB free; delete programs, give answers a retention, or add room"
               .formatted(free >> 20));
     }
-  }
-
-  private boolean takesTheReserve(Written own, long more, long free) {
-    own.criticalBytes += more;
-    return free < RESERVE_BYTES
-        && own.criticalBytes > Math.max(RESERVE_BYTES, freeBeforeBlame - free) / 2;
-  }
-
-  private boolean exceedsItsShare(Written own, long more, long free) {
-    own.bytes += more;
-    all += more;
-    long ofAuthor = authors.merge(own.author, more, Long::sum);
-    long allowed = Math.max(LEAST_ALLOWED_BYTES, (free - RESERVE_BYTES) / AUTHOR_PART);
-    return clock.steadyMillis() >= own.stopAgainAt
-        && ((ofAuthor > allowed
-                && own.bytes > allowed / count(one -> one.author().equals(own.author)))
-            || (all > AUTHORS * allowed && own.bytes > AUTHORS * allowed / count(_ -> true)));
   }
 
   /** The program has been removed, and its answers with it. */
