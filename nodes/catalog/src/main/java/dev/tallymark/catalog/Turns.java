@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Runs MicroRaft on the node's thread, a turn at a time.
@@ -141,18 +142,25 @@ final class Turns implements RaftNodeExecutor {
     if (unit.toSeconds(delay) <= HEARTBEAT_SECONDS) {
       host.clock().after(jittered, () -> take(task));
     } else {
-      waitStretched(jittered, 1, task);
+      var isDurable = new AtomicBoolean();
+      whenDurable(() -> isDurable.set(true));
+      waitStretched(jittered, 1, isDurable, task);
     }
   }
 
-  /** In slices, so that a long timeout ends when the slowness does. */
-  private void waitStretched(long millis, long slice, Runnable task) {
+  /**
+   * In slices, so that a long timeout ends when the slowness does. None counts until the turn that
+   * set it is durable, since its requests have not left before then.
+   */
+  private void waitStretched(long millis, long slice, AtomicBoolean isDurable, Runnable task) {
     host.clock()
         .after(
             millis,
             () -> {
-              if (slice < stretch) {
-                waitStretched(millis, slice + 1, task);
+              if (!isDurable.get()) {
+                waitStretched(millis, slice, isDurable, task);
+              } else if (slice < stretch) {
+                waitStretched(millis, slice + 1, isDurable, task);
               } else {
                 take(task);
               }
