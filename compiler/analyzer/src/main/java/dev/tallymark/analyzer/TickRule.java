@@ -3,6 +3,7 @@ package dev.tallymark.analyzer;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Printer;
+import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.need.Needs;
 import dev.tallymark.analyzer.plan.Wait;
 import dev.tallymark.language.core.Diagnostic;
@@ -70,6 +71,7 @@ final class TickRule {
             waits.getOrDefault(rule, List.of()).stream()
                 .filter(one -> readsAStateOrReference(one.point()))
                 .flatMap(one -> one.need().stream())
+                .filter(wait -> !isForADepotInBraces(wait, rule))
                 .filter(
                     wait ->
                         wait.through().stream()
@@ -79,6 +81,12 @@ final class TickRule {
       }
     }
     return held;
+  }
+
+  /** The rule itself has no name for such a depot, so it cannot wait for that one. */
+  private static boolean isForADepotInBraces(Wait wait, Rule rule) {
+    return wait instanceof Wait.Close(_, Wait.One(Term.Variable depot), _)
+        && !Variables.of(rule.body()).contains(depot);
   }
 
   private boolean readsAStateOrReference(Literal.Point point) {

@@ -1,11 +1,16 @@
 package dev.tallymark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Deployment;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,6 +55,27 @@ class ReadsAtATickTest {
       fleet.nodes.world.run(20_000);
       assertThat(valuesOf(fleet, program)).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void aReadAtADepotThatOnlyTheBracesNameDoesNotCrashThePlanner() {
+    var source =
+        new Source(
+            "o",
+            """
+            .state inside(p: symbol, d: symbol)
+            +inside(p, d) @ t :- scan{parcel: p, depot: d, at: t, status: "arrive"}.
+            -inside(p, d) @ t :- scan{parcel: p, depot: d, at: t, status: "depart"}.
+            .decl o(w: time, n: number) .output o
+            o(w, 1) :- tick(1h, w),
+                       n = count : { scan{parcel: p, depot: d, at: t}, w < t, t < w + 5, inside(p, d) @ w }.
+            """);
+
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                Compiler.compile(
+                    ScriptedFleet.SCHEMA, source, new Layout.Fleet(1, LocalWork.AT_DEPOTS)));
   }
 
   private static void join(OfficeFleet fleet, String customer, long at) {
