@@ -10,6 +10,7 @@ import dev.tallymark.fakes.World;
 import dev.tallymark.node.Health;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.fleet.Catalog;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
@@ -157,6 +158,17 @@ final class Cluster {
                         earlier ->
                             earlier.sites().get(depot.name()) instanceof Site site
                                 && site.status().writeOff().filter(WriteOff::holds).isPresent()));
+  }
+
+  /** A program that gave no {@code since} has accepted no loss, whenever it was added. */
+  boolean changeReadsWrittenOffFacts(Deployment program, long since, Fleet fleet) {
+    return program.requestedStart().since().isPresent()
+        ? readsWrittenOffFacts(program.origin(), since, fleet)
+        : depots.values().stream()
+            .anyMatch(
+                depot ->
+                    isWrittenOff(depot.name())
+                        && since <= lastPossibleClose(depot, program.origin(), fleet));
   }
 
   /** Once every tally disk was lost too, the fleet can only bound how far the site had closed. */

@@ -251,8 +251,7 @@ final class NewVersions {
                   program ->
                       cluster.fleets().tailMap(askedUnder).values().stream()
                           .anyMatch(
-                              fleet ->
-                                  cluster.readsWrittenOffFacts(program.origin(), since, fleet)));
+                              fleet -> cluster.changeReadsWrittenOffFacts(program, since, fleet)));
     }
     Matcher awaited = LOST_WAITS.matcher(reason);
     if (awaited.find()) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Draws the programs' lanes, and moves some programs from lane to lane while they run. */
 final class Priorities {
   private final Dice dice;
+  private final Cluster cluster;
   private final Operator operator;
   private final Shape shape;
   private final Consumer<String> tell;
@@ -26,12 +27,14 @@ final class Priorities {
   /** {@code stillRunning} gives null only for a program that the operator had to remove. */
   Priorities(
       long seed,
+      Cluster cluster,
       Operator operator,
       Shape shape,
       Consumer<String> tell,
       BiFunction<Deployment, Fleet, @Nullable Deployment> stillRunning) {
     this.stillRunning = stillRunning;
     dice = new Dice(new SplittableRandom(Long.reverse(seed) + 13));
+    this.cluster = cluster;
     this.operator = operator;
     this.shape = shape;
     this.tell = tell;
@@ -63,7 +66,8 @@ final class Priorities {
                     .formatted(program.name(), priority, outcome.getClass().getSimpleName()));
             if (outcome instanceof RestartOutcome.Done(Deployment now)) {
               Violation.check(
-                  now.versionRuns().stream().allMatch(run -> run.priority() == priority),
+                  now.versionRuns().stream()
+                      .allMatch(run -> run.priority() == priority || endsWhereItIs(run, now)),
                   "a change of priority moves every run",
                   now);
               changes += priority == program.priority() ? 0 : 1;
@@ -85,6 +89,13 @@ final class Priorities {
           perhapsChange(now);
         },
         _ -> tell.accept(program.name() + " keeps its priority, for its facts have expired"));
+  }
+
+  /** Once its facts are gone, a program moves as a new version, and the old one cannot follow. */
+  private boolean endsWhereItIs(Deployment run, Deployment program) {
+    return run.tenure().version() < program.tenure().version()
+        && (!cluster.newestFleet().retention().hasAllSince(run.since())
+            || cluster.readsWrittenOffFacts(run.origin(), run.since()));
   }
 
   void report(Map<String, Long> seen) {

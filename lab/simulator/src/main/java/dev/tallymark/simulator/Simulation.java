@@ -106,7 +106,7 @@ public final class Simulation {
     reshardings = new Reshardings(seed, cluster, shape, operator, this::tell);
     drills = new Drills(seed, cluster, shape, this::tell);
     lines = new Lines(seed, cluster, this::tell);
-    priorities = new Priorities(seed, operator, shape, this::tell, this::stillRunning);
+    priorities = new Priorities(seed, cluster, operator, shape, this::tell, this::stillRunning);
     versions = new NewVersions(seed, cluster, workload, operator, shape, judges, this::tell);
   }
 
