@@ -274,8 +274,8 @@ While it was calm, the tally nodes used 10 cores, and the depots 21. No punctual
 - **The alert no longer stalls on a slow twin.** At its slowest it gained under an hour in a minute, which is not traced.
 - **The peak alone is carried.** For its first minute the analysts' p99 was 0.3 to 0.7 s in each 15 s. Then one tally node was killed, another emptied, and the hub's first member killed. For 45 s about 30 programs were late, `reached` by up to 45 s, although each shard had a healthy twin.
 - **The returning nodes stalled the healthy ones.** When both had their state back, they derived the answers of their absence again, and sent them to all. For 105 s the event loops of all eight nodes were full, at 1.1 to 1.3 cores where the peak alone took 0.6 to 0.8, and every subscriber of the normal lane fell up to 66 s behind. The healthy twins themselves had one program behind.
-  In the fifth run we had blamed the starved twins for the same picture. That the repeats filled the loops is an inference: our profiles ended 15 s too early.
-- **`whole` came too soon.** The killed node served 19 s after its start, was a full copy after 36, and said `whole` after 129, while its log had over 200 programs behind. It had 17 behind after 300 s.
+  In the fifth run we had blamed the starved twins for the same picture. That the repeats filled the loops is an inference: our profiles ended 15 s too early. [A small fleet then showed it](bugs/old-repeats-filled-every-nodes-first-thread.md), and the cure has not run at this size.
+- **`whole` came too soon.** The killed node served 19 s after its start, was a full copy after 36, and said `whole` after 129, while its log had over 200 programs behind. It had 17 behind after 300 s. [That word is mended](bugs/whole-went-by-missing-or-old-reports.md), and [the slow return is not](bugs/a-returning-twin-is-slow-among-thousands-of-programs.md).
   The emptied one was a full copy after 131 s, served after 163, and said `whole` after 165, with 298 behind.
 - Memory peaked at 84%.
 

@@ -1,0 +1,43 @@
+# The long checks of formats 11, a first time
+
+All checks are model-written. They ran beside other work, on 32 cores at a load of 70 to 140, most of it of low priority. **None ran on the last commit, and they are not all passed.**
+We ran them before the fixes and not after, so that there was time to mend what they found.
+
+## At 1ba85ae45
+
+| check | result |
+| --- | --- |
+| 10,000 new seeds, 1,000 in each of ten ranges | **60 failed.** [Each is listed](ten-thousand-seeds-of-formats-11.md) |
+| `changes`, seed 53: 16,518 chains | **four seeds failed.** 5301786 lost a row, and is fixed. 5300345, 5300184 and 5300009 give a true row too many, and are open |
+| `main-job`, `room`, `reshard`, `late-scans`, `no-barrier`, `far-deadlines`, `differential`, `power-cuts`, seed 53 | passed |
+| `depot-model` | **failed.** Its model still counted facts once that differ only in an added column. It now counts each, and passed on a later commit |
+| `changes-on-fleets` | **failed.** It took the refusal of a longer window for a fault. It now demands that refusal and follows its remedy, and passed on a later commit |
+| `promises`, seed 5301 | 27 of its scenarios ended, and **eight broke a promise.** See below |
+| the others of `promises`, two more seeds, `forgeries`, `small-limits`, `squeezes` alone, `hundred-depots`, a release | **not run** |
+
+Both failed campaigns had been out of date since the first fixes of formats 11, and nobody had run them.
+
+| scenarios | finding | cause |
+| --- | --- | --- |
+| `disks`, `secure`, `moves`, `roster-expiry` | an edit to a longer window got 422 | The judge did not know that refusal. It now checks that the program has had shorter windows, and that the time named is the end of one. The first three records pass it |
+| `clocks` | a close ahead was not confirmed in 30 s | The product. It waited for programs that kept coming, and is fixed |
+| `unusual`, `unusual-expiry`, `unusual-dates` | a replacement is listed twice | The fleet made a version of the same text by itself, in the first two after tally disks were emptied or old. No answer was wrong. **Open,** and the judge is unchanged |
+| `roster-expiry` | a question gave a true row from before its start | The row names a second, and the start lay within it. **Open,** and not traced |
+
+The scenarios that did not run include all those with references, late facts, modules, teams, a resharding and an upgrade.
+
+## The reproductions of known bugs, at 54f24e5c2
+
+REPRO
+
+## What the trials of the fixes found
+
+Two independent, model-written tests tried the fixes on real processes while they landed. Five fixes had made something worse, and each was mended or undone.
+
+| the fix | what it broke |
+| --- | --- |
+| a purge is reported by every node | An upgraded fleet with a retention halted at its first expiry. No stored fleet's test lets facts expire after the upgrade |
+| readers keep their state when the office is lost | A close was taken back if the tally nodes died with the office, so final rows got a second value |
+| one program bars no table | A table suspended a weekly report, and its open week was lost. It is undone |
+| no second total in silence | An ordinary table got 422, although the retention that the deploy had asked for was kept |
+| one short disk suspends no critical program | Several critical programs that filled the disks together were never stopped |
