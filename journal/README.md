@@ -73,6 +73,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [Broad programs send shares, and keep no copies of the facts](broad-programs-send-shares-and-keep-no-copies.md)
 
 ## The engine
+- [A join on a value skips blocks of time](a-join-on-a-value-skips-blocks-of-time.md)
 - [The stages of a program run at once, and a row costs each of them less](the-stages-of-a-program-run-at-once.md)
 - [One index for sets, ranges and hot keys](one-index-for-sets-ranges-and-hot-keys.md): one structure to find repeats and ranges, at any skew.
 - [Waiting rows lie in runs](waiting-rows-lie-in-runs.md): the first engine was slower than Soufflé, from cache misses.
@@ -295,6 +296,8 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A change is judged by goals, against what each version derives alone](changes-are-judged-by-goals.md)
 
 ## References
+- [Readers keep their state when the office is lost](readers-keep-their-state-when-the-office-is-lost.md)
+- [A purge is reported by every node](a-purge-is-reported-by-every-node.md)
 - [The office keeps a change until it is closed, and works out snapshots itself](the-office-keeps-a-change-until-it-is-closed.md)
 - [A lost office is a purge that keeps nothing](a-lost-office-is-a-purge-that-keeps-nothing.md)
 - [References are streams of changes, at an office that no roster counts](references-are-streams-of-changes-at-an-office.md)
@@ -326,6 +329,8 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [`apply` is a client, and goes on past a refusal](apply-is-a-client.md)
 
 ## Testing
+- [The long checks of formats 11, a first time](the-long-checks-of-formats-11.md)
+- [Overloads are checked on real processes, against SQLite](overloads-are-checked-on-real-processes.md)
 - [The checks after the first speed work of formats 10](the-checks-after-the-first-speed-work-of-formats-10.md)
 - [The last checks of formats 10 found two losses, and are not all passed](the-last-checks-of-formats-10.md)
 - [Judging the engine with random programs](judging-the-engine-with-random-programs.md): an oracle that shares only the parser.

@@ -4,6 +4,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Changes to programs and tables
 
+- [Tables gave second totals in silence](tables-gave-second-totals-in-silence.md)
+- [Rows caught up that nobody was waiting on, and one that was owed did not](rows-caught-up-that-nobody-waited-on.md)
+- [N61: more ordinary changes were refused, or had their program suspended](n61-one-program-barred-ordinary-changes.md)
+- [A state under a lateness read back to its start](a-state-under-a-lateness-read-back-to-its-start.md)
+- [A change from before the upgrade kept its old catch-up](a-change-from-before-the-upgrade-kept-its-old-catch-up.md)
+- [A change before a write-off dropped the site's facts](a-change-before-a-write-off-dropped-the-sites-facts.md)
 - [Rows that catch up at any age met what had expired](rows-that-catch-up-at-any-age-met-what-had-expired.md)
 - [`apply` gave up while an edit was planned](n64-apply-gave-up-while-an-edit-was-planned.md)
 - [N61: a write-off barred every edit, and a count of a state was refused](n61-a-write-off-and-a-count-of-a-state-were-refused.md)
@@ -95,6 +101,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Rules and plans
 
+- [M25: two rules that are nearly always slips got no warning](m25-two-slips-got-no-warning.md)
+- [A read as of a tick was refused](a-read-at-a-tick-was-refused.md)
 - [One busy barcode held up every alert](n60-one-busy-barcode-held-up-every-alert.md)
 - [W62: a late read of a reference dropped true rows](w62-a-late-read-dropped-true-rows.md)
 - [W61: sums were short, beside a reference and after an upgrade](w61-sums-were-short.md)
@@ -148,6 +156,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Questions, `why` and `held`
 
+- [N64: `why` refused a parcel with no alert](n64-why-refused-a-parcel-with-no-alert.md)
 - [W69: listings passed for whole when they were stale, empty or wrong](w69-listings-passed-for-whole.md)
 - [W68: a table began before the end of an answered question](w68-a-table-began-before-the-end-of-a-question.md)
 - [Questions failed, or mixed two sets of rules, when a node was lost](questions-failed-or-mixed-rules-when-a-node-was-lost.md)
@@ -241,6 +250,16 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A row that waited at the gate was taken for late](a-row-at-the-gate-was-taken-for-late.md)
 
 ## Tally nodes and the catalog
+- [`whole` went by missing or old reports](whole-went-by-missing-or-old-reports.md)
+- [Old repeats filled every node's first thread](old-repeats-filled-every-nodes-first-thread.md)
+- [N62: reshardings that never ended, or left a progress behind](n62-a-resharding-never-ended.md)
+- [N62: a later wave stopped both twins of a shard](n62-a-later-wave-stopped-both-twins.md)
+- [Live programs lag beside a mass backfill](live-programs-lag-beside-a-mass-backfill.md)
+- [A returning twin is slow among thousands of programs](a-returning-twin-is-slow-among-thousands-of-programs.md)
+- [A restart took away what a program had earned](a-restart-took-what-a-program-had-earned.md)
+- [A reader at a returning node kept deleted tuples](a-reader-at-a-returning-node-kept-deleted-tuples.md)
+- [A program waited for an outbox that others filled](a-program-waited-for-an-outbox-that-others-filled.md)
+- [A busy tuple's expiry ended every tally node](a-busy-tuples-expiry-ended-every-tally-node.md)
 - [A node that lacked nothing copied every answer](n56-a-node-that-lacked-nothing-copied-every-answer.md)
 - [N55: one busy program stopped every checkpoint](n55-one-busy-program-stopped-every-checkpoint.md)
 - [N53: a returning node ran out of memory at every start](n53-a-returning-node-ran-out-of-memory.md)
@@ -291,6 +310,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Disks, backups and upgrades
 
+- [Overload on nearly full disks](overload-on-nearly-full-disks.md)
+- [An upgraded fleet had purged through 1970](an-upgraded-fleet-had-purged-through-1970.md)
 - [N65: a purge filled the disks, and a full disk leaked the heap](n65-a-purge-filled-the-disks.md)
 - [A backfill's writes held up the log's sync](a-backfills-writes-held-up-the-logs-sync.md)
 - [Salvaged facts counted twice under a lateness](salvaged-facts-counted-twice-under-a-lateness.md)
@@ -441,6 +462,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Kafka, PostgreSQL and the clients
 
+- [M24: a tuple's seal got 410, and `versions` named the wrong table](m24-a-tuples-seal-and-a-versions-table.md)
+- [A running source did not merge partitions](a-running-source-did-not-merge-partitions.md)
 - [M24: an append that was stored got 412](m24-a-stored-append-got-412.md)
 - [A reference's source read changes twice](a-references-source-read-changes-twice.md)
 - [Python's `ask` said that facts had expired, with no retention](pythons-ask-said-that-facts-had-expired.md)
@@ -484,6 +507,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A `_held` table came only with the first look](a-held-table-came-only-with-the-first-look.md)
 
 ## Checks and tests
+- [Two false alarms about lost sites](two-false-alarms-about-lost-sites.md)
+- [Some seeds spend minutes in the planner (open)](seeds-spend-minutes-in-the-planner.md)
 - [Seven mutants had lost their tests, and a merge's run saw one of them](seven-mutants-had-lost-their-tests.md)
 
 - [The simulator removed a program whose lane it was changing](the-simulator-removed-a-program-whose-lane-it-was-changing.md)
