@@ -1,6 +1,6 @@
 # Ten thousand seeds of formats 11
 
-New seeds were run at 1ba85ae45, 1,000 in each of nine ranges. **60 of the 9,000 failed.** None of those that were traced showed a lost fact or a false row.
+New seeds were run at 1ba85ae45, 1,000 in each of ten ranges. **60 of the 10,000 failed,** and none in the range from 530000. None of those that were traced showed a lost fact or a false row.
 
 Any change to the nodes' messages makes every seed play differently, so a seed that passes on a later commit proves little. Where the table says *replayed*, the change was applied to 1ba85ae45, and the seed then passed to its end. A change to the product was switched on at the moment of healing.
 

@@ -28,16 +28,16 @@ The scenarios that did not run include all those with references, late facts, mo
 
 ## The reproductions of known bugs, at 54f24e5c2
 
-REPRO
+They are still running.
 
 ## What the trials of the fixes found
 
-Two independent, model-written tests tried the fixes on real processes while they landed. Five fixes had made something worse, and each was mended or undone.
+Two independent, model-written tests tried the fixes on real processes while they landed. Five fixes had made something worse.
 
 | the fix | what it broke |
 | --- | --- |
-| a purge is reported by every node | An upgraded fleet with a retention halted at its first expiry. No stored fleet's test lets facts expire after the upgrade |
-| readers keep their state when the office is lost | A close was taken back if the tally nodes died with the office, so final rows got a second value |
+| a purge is reported by every node | An upgraded fleet with a retention halted at its first expiry. It is mended. No stored fleet's test lets facts expire after the upgrade |
+| readers keep their state when the office is lost | A close was taken back if the tally nodes died with the office, so final rows got a second value. That is mended. But readers now stay suspended in two cases where they went on, which is **open** |
 | one program bars no table | A table suspended a weekly report, and its open week was lost. It is undone |
-| no second total in silence | An ordinary table got 422, although the retention that the deploy had asked for was kept |
-| one short disk suspends no critical program | Several critical programs that filled the disks together were never stopped |
+| no second total in silence | An ordinary table got 422, although the retention that the deploy had asked for was kept. It is mended |
+| one short disk suspends no critical program | Several critical programs that filled the disks together were never stopped. It is undone |

@@ -186,6 +186,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Depots, closes and lines
 
+- [Repeated requests kept a thin line full](repeated-requests-kept-a-thin-line-full.md)
+- [A close ahead waited for newer programs](a-close-ahead-waited-for-newer-programs.md)
 - [Stuck clocks held a depot's closes without bound](stuck-clocks-held-the-closes-without-bound.md)
 - [N57: tally nodes that had only paused kept a rebooted site down](n57-paused-tally-nodes-kept-a-rebooted-site-down.md)
 - [N54: one window served every tally node, and took jitter for a queue](n54-one-window-served-every-node-and-took-jitter-for-a-queue.md)
@@ -250,6 +252,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A row that waited at the gate was taken for late](a-row-at-the-gate-was-taken-for-late.md)
 
 ## Tally nodes and the catalog
+- [`why` and `held` missed what the office had](why-and-held-missed-what-the-office-had.md)
+- [An election timed out before it had asked](an-election-timed-out-before-it-had-asked.md)
 - [`whole` went by missing or old reports](whole-went-by-missing-or-old-reports.md)
 - [Old repeats filled every node's first thread](old-repeats-filled-every-nodes-first-thread.md)
 - [N62: reshardings that never ended, or left a progress behind](n62-a-resharding-never-ended.md)

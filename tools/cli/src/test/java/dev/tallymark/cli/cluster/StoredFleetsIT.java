@@ -74,6 +74,15 @@ class StoredFleetsIT {
               .isEqualTo(rows(program.getValue().get("answers").valueStream()));
         }
       }
+      if (reshards && name.endsWith("expired-facts")) {
+        assertThat(Shell.tallymark("reshard", 3, "--no-wait", "--dir", dir).output())
+            .contains("to facts that are gone: page_once, reached.");
+        for (String ofAllHistory : List.of("page_once", "reached")) {
+          Shell.succeed(
+              Shell.tallymark("programs", "delete", ofAllHistory, "--admin", "--cluster", dir));
+          record.withObject("programs").remove(ofAllHistory);
+        }
+      }
       if (reshards) {
         Shell.succeed(Shell.tallymark("reshard", 3, "--no-wait", "--dir", dir));
         Shell.eventually(
