@@ -15,7 +15,7 @@ A backup with every fact and close was refused too, if a purge had run since, or
 
 **Tests.** `LostOfficeTest` with three mutants, and `RestoredSiteTest.aBackupFromBeforeAnotherDepotJoinedServes`.
 
-**Two purges in a row.** An independent, model-written test found a backup refused long after both had ended. The second had begun within the second for which a site must be idle, and then dropped the first's entries before they were reported. A purge now waits for the report of the last one, for 30 s at most. `LostOfficeTest.alsoFromBeforeTwoThatFollowEachOther` has a mutant.
+**Two purges in a row.** An independent, model-written test found a backup refused long after both had ended. The second had begun within the second for which a site must be idle, and then dropped the first's entries before they were reported. A purge now waits for the report of the last one, for 5 s at most. `LostOfficeTest.alsoFromBeforeTwoThatFollowEachOther` has a mutant.
 
 **The three that are left** were looked at again, and not fixed (`LostOfficeTest.orFromBeforeOneThatHasNotEnded`). The twins see an entry before the catalog can, so a report leaves a window however soon it comes, and to ask the catalog first would make a site wait for its quorum.
 To report an unfinished purge, or an expiry that carried facts, needs a guard first: a copy with stand-ins must never take the real end from a partner whose disk comes back. The whole cure is to compare a backup by its facts and closes, and not by digests, and to let it leap past all that was seen, as [a lost office does](../readers-keep-their-state-when-the-office-is-lost.md). For the office the harm is now small, since it can begin anew from that very backup, and its readers go on.

@@ -30,7 +30,7 @@ One run each, on three cores. Beside 800 MiB of answers and with 300 MiB free, t
 A node with a heap of 512 MiB served after twelve full disks, where it had ended after five. The office with too little room waited, and took changes afterwards.
 
 A model-written campaign of purges under power cuts and full disks gave right rows twice. The erased keys left the files about 42 s after its end both times, which failed its limit of 40 s in the first run. In one run before these and other changes they took 14 s. The last to go were the arrangements' files, which `StorePurge` does not touch. That was not seen again. One later run of the campaign on each of two builds, searching every 3.6 s, took 30 s before [purges were reported](../a-purge-is-reported-by-every-node.md) and 18 s after. In both the last files were the office's, which was working off several purges in a row. Each waits for a checkpoint of every twin, so the time goes with how many steps the campaign has left behind. A twin also rests for a minute after it has given up a copy for want of room, which may have been the 42 s, but no log showed that.
-In the second run one search found a key in a replica's RocksDB manifest, and a `GET` just after it said that the purge was done. The manifest may have gone in between. The next search was clean.
+In the second run one search found a key in a replica's RocksDB manifest, and a `GET` just after it said that the purge was done. The manifest may have gone in between. The next search was clean, and so were four others that began as soon as a purge was reported. In one of those runs a report had not come after 40 s, which was not traced. The office then waited up to 30 s for the catalog to have its last purge, and that is now 5.
 
 ## Cost
 

@@ -23,7 +23,7 @@ final class ReferencePurger {
   private static final long TICK_MILLIS = 1000;
 
   /** The next purge would drop the last one before the catalog has it, and so spoil a backup. */
-  private static final int TICKS_FOR_TAIL = 30;
+  private static final int TICKS_FOR_TAIL = 5;
 
   /** So many entries are worth a purge that drops no row, since each new copy reads them all. */
   private static final long MANY_ENTRIES = 100_000;
