@@ -131,6 +131,8 @@ class ReferenceJudge(WatchedJudge):
             purged = time_or(self.of["purge"][-1]["reply"].get("purged_through"), -inf)
             due = self.end - retain - 2 * PURGE_MS
             self.expect(due <= purged <= may_go, "E5", "purged_through is not the close less the retention", *where, due, purged, may_go)
+            purging = time_or(self.of["purge"][-1]["reply"].get("purging_through"), -inf)
+            self.expect(purged <= purging <= may_go, "E5", "purging_through is not the close less the retention", *where, purged, purging, may_go)
             kept = [(key, at) for key, at in held if self.ended_at(reference, key, at) <= due]
             self.expect(not kept, "E5", "a row that ended long before the retention is not purged", *where, len(kept), kept[:3])
 

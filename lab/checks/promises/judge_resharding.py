@@ -34,4 +34,4 @@ class ReshardingJudge(Judge):
         if self.expect(last["state"]["from"] is None, "H3 G7", "a resharding did not end", self.at(last), last["state"]):
             self.expect(last["listed"] == last["state"]["shards"] and last["again"] == 0, "G7",
                         "after a resharding the fleet lists other shards, or the command fails when it is run again", last)
-        self.expect(any(call["status"] in (200, 202, 409, 412) for call in calls), "harness", "no resharding was begun")
+        self.expect(any(call["status"] in (200, 202, 412) for call in calls), "harness", "no resharding was begun")
