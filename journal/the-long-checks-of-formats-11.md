@@ -50,5 +50,8 @@ Most are as strict as before. These are not, and are still so:
 | --- | --- |
 | the simulator's `Lines` | Its deadline grows with the product's own large messages, with no cap. Data that is sent again in other batches earns time |
 | the simulator's `Comparison` | Differing versions for some rows that waited for every depot. It takes their need from the product |
-| `ChangeChecker` | A refusal for any open wait on an expired fact, and the wide catch-up |
+| the simulator's `Judge` and `Expiries` | A suspension by a write-off, without asking whether the site was silent at the change |
+| the simulator's `NewVersions` and `Priorities` | Any refusal that names a site which is written off, and a run that stays by the product's own record of what has expired |
+| `ShapeCostsTest` | Its new case of witnesses failed at 600 journeys, where the work grows 5.5 times for a limit of 5. It now has 1,600, and still catches quadratic work |
+| `ChangeChecker` | A refusal for any open wait on an expired fact, and the wide catch-up. It asks the product's planner which excuse applies |
 | the promise check of reshardings | A 409 for a reader of all history under a retention, without a look at whether a fact had expired |
