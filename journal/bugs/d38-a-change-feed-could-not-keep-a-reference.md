@@ -19,7 +19,7 @@
 
 ## A rollback, and then a change of leader
 The source took the end of the old leader's epoch for the first new record. If that leader had been rolled back and had taken a few records, those were skipped, unless a checksum happened to lie among them.
-The trail now has the latest timestamp that was read. An epoch whose last record is later has records that were never read, so the source stops, with its remedy. `UncleanElectionTest` failed without that.
+The trail now has the latest timestamp that was read. An epoch whose last record is later has records that were never read, so the source stops, with its remedy. `UncleanElectionTest` has the case, which was not run without the fix.
 
 **What no bounded trail can tell.** Take two histories that differ only in the records between two neighbouring checksums, and give those the same timestamps. Kafka gives the source the same replies in both, apart from contents that it has no checksum of. So new records with old timestamps are still skipped, which is the known bug of `UncleanElectionTest`. To stop whenever the last record has no checksum would stop nearly every unclean election.
 The same holds for `TrailCheckTest`'s known bug: once retention has deleted the last record that the source can recognize, a restore to just after the log's start looks like one to just before it, which has lost facts. Timestamps would make the harmless case likely, and not sure, so the source still stops. Both need a checksum of every record that Kafka keeps, and the offsets are written with each batch.

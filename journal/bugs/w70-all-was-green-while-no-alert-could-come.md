@@ -17,7 +17,7 @@ To judge every stream by the clock was the first idea. A Kafka source closes onl
 **Cost.** `status` is red while a fleet with programs awaits its history, or its Kafka source is stopped. So the upgrade now starts the connectors before it waits for `status`.
 
 ## A stop of any cause
-Each check above knows one cause, so a lane that stopped for another left all green, and a tally node's health named neither a silent depot nor a suspended program. `Standstill` now watches the effect: on a wall clock, a progress that has not moved for 20 s. It does so for each critical program, and for the normal lane as a whole, since one analyst's slow program is no outage. Health then has a warning, and `status` exits with 1. Watch does the same for its own program, for readers too. The status of health stays 200, since no other node would do better. `StandstillTest` failed without it.
+Each check above knows one cause, so a lane that stopped for another left all green, and a tally node's health named neither a silent depot nor a suspended program. `Standstill` now watches the effect: on a wall clock, a progress that has not moved for 20 s. It does so for each critical program, and for the normal lane as a whole, since one analyst's slow program is no outage. Health then has a warning, and `status` exits with 1. Watch does the same for its own program, for readers too. The status of health stays 200, since no other node would do better. `StandstillTest` has the cases, which were not run without the fix.
 
 | smaller faults of the console | fix |
 | --- | --- |
