@@ -13,7 +13,7 @@ We ran them before the fixes and not after, so that there was time to mend what 
 | `depot-model` | **failed.** Its model still counted facts once that differ only in an added column. It now counts each, and passed on a later commit |
 | `changes-on-fleets` | **failed.** It took the refusal of a longer window for a fault. It now demands that refusal and follows its remedy, and passed on a later commit |
 | `promises`, seed 5301 | 27 of its scenarios ended, and **eight broke a promise.** See below |
-| the others of `promises`, two more seeds, `forgeries`, `small-limits`, `squeezes` alone, `hundred-depots`, a release | **not run** |
+| `files-expiry`, `pair` and `calm` of `promises`, two more seeds, `forgeries`, `small-limits`, `squeezes` alone, all the mutants, `hundred-depots`, a release | **not run** |
 
 Both failed campaigns had been out of date since the first fixes of formats 11, and nobody had run them.
 
@@ -24,11 +24,33 @@ Both failed campaigns had been out of date since the first fixes of formats 11, 
 | `unusual`, `unusual-expiry`, `unusual-dates` | a replacement is listed twice | The fleet made a version of the same text by itself, in the first two after tally disks were emptied or old. No answer was wrong. **Open,** and the judge is unchanged |
 | `roster-expiry` | a question gave a true row from before its start | The row names a second, and the start lay within it. **Open,** and not traced |
 
-The scenarios that did not run include all those with references, late facts, modules, teams, a resharding and an upgrade.
+## The other scenarios, at b8e7e2e95
+
+With the same seed, `references`, `references-wall`, `late`, `late-wall`, `modules`, `teams`, `reshard` and `planned-stops` broke no promise.
+`conditions` gave a module and a program one name, which formats 11 refuses. With two names it broke none. `upgrade` failed in its harness: it replaces one node at a time, and we had given it a build of formats 10.
 
 ## The reproductions of known bugs, at 54f24e5c2
 
-They are still running.
+All 444 ran once, without their controls, about halfway through the fixes.
+
+| kind | held | broken | no result |
+| --- | ---: | ---: | ---: |
+| wrong answers | 145 | 0 | 3 |
+| losses | 66 | 0 | 0 |
+| leaks | 42 | 0 | 0 |
+| stalls and needless waits | 143 | 1 | 4 |
+| lesser promises | 37 | 2 | 1 |
+
+| script | why |
+| --- | --- |
+| a silent depot while the lane has no room (N41), broken | It is open |
+| the seal of a tuple, and the table in `versions` (M24), broken | Both were fixed later, and hold at b8e7e2e95 |
+| an upgraded sum (W61), no result | It lacked the older build. It holds at b8e7e2e95 |
+| two snapshots (W63), no result | They wait for a moment in the client's difference, which the office now works out |
+| broken-off purges (N65), no result | It takes `purged_through` for a purge that has begun. With `purging_through` it holds |
+| each full disk (N65), no result | The node did not notice its full disk, in two runs of three. It held in the other. **Not traced** |
+| a later wave (N62), no result | It expects stand-ins to give their places back |
+| PgBouncer (N25) and Kerberos (M20), no result | Those programs were not installed |
 
 ## What the trials of the fixes found
 

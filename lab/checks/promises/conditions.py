@@ -4,7 +4,7 @@ import re
 
 from callers import QUIET_PROGRAM
 
-PATHS = {"module": "/v1/modules/contested", "program": "/v1/programs/contested", "cap": "/v1/blinding"}
+PATHS = {"module": "/v1/modules/contested_module", "program": "/v1/programs/contested", "cap": "/v1/blinding"}
 FIRST_VALUE = 77_000_000
 
 
