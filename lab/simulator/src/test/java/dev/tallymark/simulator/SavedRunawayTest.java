@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A runaway is saved before it has used its quota. */
 class SavedRunawayTest {
@@ -74,6 +76,41 @@ class SavedRunawayTest {
       fleet.world.run(1_000);
     }
     return seconds;
+  }
+
+  /** The pairs that it had derived and not yet sent must not pass for input. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6, 9, 12})
+  void norDoesItEarnOutput(int restartAfter) {
+    int scans = 800;
+    int quota = 2 << 20;
+    var fleet = new ScriptedFleet(2, 1, 2, new Quotas(100_000_000, quota, 40), _ -> 256L << 20);
+    Deployment runaway =
+        fleet.deploy(
+            "runaway",
+            """
+            .decl pair(p: symbol, q: symbol) .output pair
+            pair(p, q) :- scan{parcel: p}, scan{parcel: q}.
+            """);
+    fleet.busyThreads.slowDown(3_000);
+    for (String depot : List.of("d000", "d001")) {
+      List<byte[]> own =
+          LongStream.range(0, scans / 2)
+              .mapToObj(i -> Values.encode(List.of(depot + "-" + i, depot, 1L, "r", "in", 0L, "x")))
+              .toList();
+      fleet.member(depot + "-a").call(node -> node.append(0, own, false, _ -> {}));
+    }
+    for (int seconds = 0; seconds < 200 && !isStopped(fleet, runaway); seconds++) {
+      if (seconds == restartAfter) {
+        restart(fleet);
+      }
+      fleet.close(48 * HOUR + seconds, "d000", "d001");
+      fleet.world.run(1_000);
+    }
+
+    assertThat(isStopped(fleet, runaway)).isTrue();
+    // A scan earns 1 KiB when it comes, and again when it is found. No pair counts under 28 bytes.
+    assertThat(usageOf(fleet, runaway).answers()).isLessThan((quota + 2 * scans * 1_024) / 28);
   }
 
   /** Each waiting row becomes two dozen, which is less than it has earned. */

@@ -232,9 +232,6 @@ public interface Engine {
   /** About how many candidates wait for their needs. */
   long pendingCandidates();
 
-  /** How many tuples it has been given or has derived, and has yet to derive anything from. */
-  long unjoinedRows();
-
   /** About how much memory the state takes. */
   long stateBytes();
 

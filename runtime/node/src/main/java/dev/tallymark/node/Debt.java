@@ -22,9 +22,8 @@ final class Debt {
     owed += amount;
   }
 
-  /** A program that owed nothing keeps the greater savings. */
   void resumeWith(long saved) {
-    owed = saved > 0 ? saved : Math.min(owed, saved);
+    owed = saved;
   }
 
   void earn(long inputs) {

@@ -243,7 +243,16 @@ public final class RunawayGuard {
       stir();
       workDebt.resumeWith(balance.workOwed());
       outputDebt.resumeWith(balance.outputOwed());
+    } else {
+      // Nobody knows for how long it has rested since, so it has what a long rest would leave.
+      workDebt.resumeWith(Math.min(balance.workOwed(), -stateBytes * WORK_SAVED_PER_BYTE));
+      outputDebt.resumeWith(Math.min(balance.outputOwed(), -stateBytes * OUTPUT_SAVED_PER_BYTE));
     }
+  }
+
+  /** It is given back so many bytes of its own answers, which may spill but earn nothing. */
+  public synchronized void restoredAnswers(long bytes) {
+    explainedBytes += bytes;
   }
 
   /** It starts from a checkpoint, with the savings that so much state allows. */

@@ -198,7 +198,7 @@ final class Evaluation implements InputOwner {
     guard.restored(ownBytes());
     // It may have been saved beyond its quota, while it waited for a depot.
     guard.setDelayed(true);
-    guard.waitsWith(pendingCandidates() + engines.stream().mapToLong(Engine::unjoinedRows).sum());
+    guard.waitsWith(pendingCandidates());
     guard.resumeWith(savedBalance);
   }
 
@@ -328,8 +328,7 @@ final class Evaluation implements InputOwner {
   }
 
   void restorePackedAnswers(DataInputStream in) throws IOException {
-    // As much as its input explained before. Otherwise their pages could not go to disk.
-    packedAnswers.restore(in, bytes -> guard.earn(bytes / BYTES_A_TUPLE));
+    packedAnswers.restore(in, guard::restoredAnswers);
     weigh();
   }
 

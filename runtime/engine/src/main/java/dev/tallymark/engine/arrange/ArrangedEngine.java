@@ -695,11 +695,6 @@ public final class ArrangedEngine implements Engine {
     return pending;
   }
 
-  @Override
-  public long unjoinedRows() {
-    return engine.unjoinedRows();
-  }
-
   private long inputBytes() {
     long bytes = history.bytes() + wiring.foundKeys.bytes();
     for (ArrangedInput input : inputs) {

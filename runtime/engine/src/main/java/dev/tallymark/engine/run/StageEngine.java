@@ -737,11 +737,6 @@ public final class StageEngine implements Engine {
   }
 
   @Override
-  public long unjoinedRows() {
-    return inbox.size() + circuit.holders.stream().mapToLong(one -> one.unjoined().count()).sum();
-  }
-
-  @Override
   public long stateBytes() {
     return heldBytes() + machine.bytes() + inbox.pagedBytes() + unpagedQueuedBytes();
   }
