@@ -11,8 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A runaway is saved before it has used its quota. */
 class SavedRunawayTest {
@@ -79,9 +77,12 @@ class SavedRunawayTest {
   }
 
   /** The pairs that it had derived and not yet sent must not pass for input. */
-  @ParameterizedTest
-  @ValueSource(ints = {3, 6, 9, 12})
-  void norDoesItEarnOutput(int restartAfter) {
+  @Test
+  void norDoesItEarnOutput() {
+    List.of(3, 6, 9, 12).forEach(SavedRunawayTest::aCrossProductIsStoppedAtItsQuota);
+  }
+
+  private static void aCrossProductIsStoppedAtItsQuota(int restartAfter) {
     int scans = 800;
     int quota = 2 << 20;
     var fleet = new ScriptedFleet(2, 1, 2, new Quotas(100_000_000, quota, 40), _ -> 256L << 20);
