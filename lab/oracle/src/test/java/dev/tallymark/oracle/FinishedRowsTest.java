@@ -144,6 +144,30 @@ class FinishedRowsTest {
   }
 
   @Test
+  @KnownBug("a parcel that had had its row")
+  void norOneOfItsOwnThatWasFinished() {
+    String rules =
+        """
+        .decl o(parcel: symbol, at: time, level: number) .decl any(parcel: symbol, at: time) .output o
+        any(p, t) :- scan{parcel: p, at: t, status: s}, (%s).
+        o(p, t, 0 + %d) :- any(p, t), any(p, t + 1), any(p, t + 2), !{ scan{parcel: p, at: u}, t + 2 < u, u <= t + 5 }.
+        o(p, t, 9) :- scan{parcel: p, at: t, status: "slow"}, !{ scan{parcel: p, at: u}, t < u, u <= t + 80 }.
+        """;
+    String statuses =
+        String.join("; ", "abcdefghi".chars().mapToObj("s = \"%c\""::formatted).toList());
+    List.of(50, 51, 52).forEach(at -> scan("A", at, "a"));
+
+    assertThat(
+            rows(
+                Event.NEVER,
+                version(rules.formatted(statuses, 1), "X"),
+                100,
+                version(rules.formatted(statuses, 2), "X")))
+        .as("a parcel that had had its row")
+        .containsExactly(List.of("A", 50L, 1L));
+  }
+
+  @Test
   @KnownBug("HISTORY_STAYS")
   void aDeadlineThatTheOldRulesCouldNotSetIsNotOpen() {
     String rules =

@@ -247,6 +247,20 @@ class CatchUpTest {
   }
 
   @Test
+  @KnownBug("before `packed` is closed")
+  void evenIfItShowsNoTime() {
+    String rules = MISSING.replace("o(p, t)", "o(p, 0)") + "o(p, t) :- packed{item: p, at: t}.";
+    Deployment program = ann.deploy("p", rules.formatted(2));
+    ann.replace(program, rules.formatted(3), 5 * HOUR);
+
+    fleet.scan("A", "d000", 6 * HOUR, "arrive");
+    List.of("d000", "d001").forEach(depot -> fleet.closeOneStream("scan", 20 * HOUR, depot));
+    fleet.world.run(10_000);
+
+    assertThat(ann.rowsAt("t1", program)).as("before `packed` is closed").containsExactly("A v2");
+  }
+
+  @Test
   void norDoesANewTotalOnceTheOldVersionHasEnded() {
     Deployment program = ann.deploy("p", EVERYWHERE);
     ann.replace(program, AT_ONE_DEPOT, 15 * HOUR);

@@ -83,6 +83,16 @@ class EstimateTest {
   }
 
   @Test
+  @KnownBug("a filter that no scan passes")
+  void aFilterOnARareValueSavesNearlyAll() {
+    String filtered = EVER_TWICE.replace("parcel: p", "parcel: p, route: \"rare\"");
+
+    assertThat(estimate(filtered, NOW, profile()).growthBytesPerDay())
+        .as("a filter that no scan passes")
+        .isLessThan(estimate(EVER_TWICE, NOW, profile()).growthBytesPerDay() / 100);
+  }
+
+  @Test
   void aProgramThatFitsAloneIsRefusedBesideOneThatHasYetToTakeItsRoom() {
     var reservations = new Reservations(CostConstants.DEFAULT, () -> 0);
     assertThat(refusalOf(EVER_TWICE, "second", Priority.CRITICAL, reservations)).isEmpty();

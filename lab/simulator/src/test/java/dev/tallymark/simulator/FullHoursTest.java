@@ -30,6 +30,16 @@ class FullHoursTest {
 
   @Test
   void parcelsThatComeEvenlyAreDecidedEvenly() {
+    assertThatFullHoursTakeLessThanOnePartIn(4);
+  }
+
+  @Test
+  @KnownBug("the work at full hours")
+  void evenAtFullHours() {
+    assertThatFullHoursTakeLessThanOnePartIn(50);
+  }
+
+  private void assertThatFullHoursTakeLessThanOnePartIn(int parts) {
     for (long at = 1; at < HOUR; at += 30_000) {
       String parcel = "P" + at;
       scan(parcel, at, "arrive");
@@ -46,7 +56,7 @@ class FullHoursTest {
 
     assertThat(atFullHours)
         .as("the work at full hours")
-        .isLessThan((workThrough(46 * HOUR) - before) / 4);
+        .isLessThan((workThrough(46 * HOUR) - before) / parts);
   }
 
   private void scan(String parcel, long at, String status) {

@@ -96,6 +96,24 @@ class LastingFaultsTest {
     }
   }
 
+  @Test
+  @KnownBug("within ten of their syncs")
+  void andThatTakesOnlyAFewOfTheirSyncs() {
+    for (int seed = 1; seed < 10; seed += 2) {
+      var run = new Run(seed);
+      run.begin();
+      run.tallies.forEach(tally -> tally.disk().setSyncMillis(2000, 2000));
+      run.world.run(8000);
+      run.site.getFirst().crash();
+      run.world.run(100);
+      run.acked = 0;
+
+      assertThat(run.world.runUntil(() -> run.acked > 0, 20_000))
+          .as("a failover within ten of their syncs, with seed %d", seed)
+          .isTrue();
+    }
+  }
+
   private static final class Run {
     private final int seed;
     private final World world;

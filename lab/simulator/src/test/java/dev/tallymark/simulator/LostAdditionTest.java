@@ -128,6 +128,20 @@ class LostAdditionTest {
     assertThat(objectionsTo(FEE, fleet)).isEqualTo(Objections.NONE);
   }
 
+  @Test
+  @KnownBug("after a reboot of the voters")
+  void norAfterTheVotersHaveRebooted() {
+    var fleet = ScriptedFleet.withRealCatalog(2, 3);
+    crash(fleet, "d000");
+    TALLIES.forEach(node -> fleet.tally(node).powerCut());
+    TALLIES.forEach(node -> fleet.tally(node).start());
+    fleet.world.run(30_000);
+
+    assertThat(objectionsTo(FEE, fleet))
+        .as("after a reboot of the voters")
+        .isEqualTo(Objections.NONE);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a removal", "a reboot then", "a reboot later"})
   void norWhateverElseBefallsTheNodeThatIsAsked(String event) {

@@ -7,6 +7,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.VersionGap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,25 @@ class MovedNewcomerTest {
 
     assertThat(real.catalogOf("t0").current().sites().lastEntry().getValue().log().isEmpty())
         .isEqualTo(wentBack);
+  }
+
+  @Test
+  @KnownBug("the log of a site that has lost nothing")
+  void andAfterTheirReboot() {
+    var real = ScriptedFleet.withRealCatalog(1, 3);
+    real.propose(new Change.AddSite("d001", ScriptedFleet.site("d001"), "a hash"));
+    var voters = Stream.of("t0", "t1", "t2").map(real::tally).toList();
+    voters.forEach(voter -> voter.powerCut());
+    voters.forEach(voter -> voter.start());
+    real.world.run(30_000);
+
+    real.startDepot("d001");
+    real.member("d001-b").disk().grant(Permit.MOVED);
+    real.world.run(20_000);
+
+    assertThat(real.catalogOf("t0").current().sites().lastEntry().getValue().log())
+        .as("the log of a site that has lost nothing")
+        .isPresent();
   }
 
   private void loseTheCatalogsLog() {

@@ -86,6 +86,19 @@ class NameWithoutVotersTest {
     assertThat(useTheNameAgain().outcome()).isEqualTo(Catalog.Outcome.CHANGED);
   }
 
+  /** To the others, that looks like a removed node which is cut off together with the sites. */
+  @Test
+  @KnownBug("while all that missed the removal are off")
+  void andSoMayThoseThatHadNot() {
+    SITES.forEach(node -> fleet.member(node).crash());
+    fleet.tally("t3").crash();
+    removeT3();
+
+    assertThat(useTheNameAgain().uninformed())
+        .as("while all that missed the removal are off")
+        .isEmpty();
+  }
+
   @Test
   void soMayThoseThatHadHeardOfTheMove() {
     fleet.moved.add("t3");

@@ -15,6 +15,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.Tally;
+import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -70,6 +71,35 @@ class NeedlessWaitsTest {
     assertThat(fleet.answers("t0", program))
         .as("before its bound is closed")
         .containsExactly(List.of("P", HOUR));
+  }
+
+  @Test
+  void soDoesOneOfAnEarlierBuildOnceItIsReplacedWithAComment() {
+    assertThat(foundAfterAReplacementThatAdds("// planned again")).containsExactly(List.of(HOUR));
+  }
+
+  @Test
+  @KnownBug("after the same text")
+  void orByTheSameText() {
+    assertThat(foundAfterAReplacementThatAdds(""))
+        .as("after the same text")
+        .containsExactly(List.of(HOUR));
+  }
+
+  private List<List<Object>> foundAfterAReplacementThatAdds(String comment) {
+    String text =
+        """
+        .decl found(at: time) .output found
+        found(m) :- scan{parcel: p, at: t}, m = min u : { scan{parcel: p, at: u}, t < u, u <= t + 30d }.
+        """;
+    var ann = new Reviser(fleet, "t0");
+    Deployment program = ann.deploy("found", text, EarlierPlanner.compile(fleet.genesis(), text));
+    fleet.close(0, "d000", "d001");
+    assertThat(ann.replace(program, text + comment)).isInstanceOf(ReplaceOutcome.Done.class);
+    fleet.scan("P", "d000", 1, "arrive");
+    fleet.scan("P", "d001", HOUR, "arrive");
+    fleet.close(2 * HOUR, "d000", "d001");
+    return fleet.answers("t0", program);
   }
 
   @Test

@@ -202,6 +202,23 @@ class OrdinaryWorkAfterExpiryTest {
   }
 
   @Test
+  @KnownBug("an edit of a state")
+  void aStateWhoseTuplesDoNotEndIsEditedToo() {
+    String held =
+        """
+        .state o(parcel: symbol) .output o
+        +o(p) @ t :- scan{parcel: p, at: t, status: "hold"}.
+        -o(p) @ t :- scan{parcel: p, at: t, status: "release"}.
+        """;
+    Deployment program = fleet.deploy("held", held);
+    expire();
+
+    assertThat(ann.replace(program, held.replace("release", "cleared")))
+        .as("an edit of a state")
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
   void aCountOfAStateWhoseTuplesAllEndIsDeployed() {
     expire();
     String backlog =
@@ -239,6 +256,19 @@ class OrdinaryWorkAfterExpiryTest {
                 .value())
         .as("a wait until tomorrow")
         .isPresent();
+  }
+
+  @Test
+  @KnownBug("the deadlines in the catalog")
+  void aDeadlineThatNoProgramReadsStaysAtItsDepot() {
+    long due = 400 * DAY + 1234;
+    fleet.send("scan", "P", "d000", HOUR, "pickup", due);
+    expire();
+
+    assertThat(fleet.nodes.catalog.fleet().sites().values())
+        .flatMap(site -> site.status().history().deadlines().spans())
+        .as("the deadlines in the catalog")
+        .noneMatch(span -> span.latest() == due);
   }
 
   private void expire() {

@@ -149,6 +149,20 @@ class QuestionsBesideASilentDepotTest {
   }
 
   @Test
+  @KnownBug("behind a slow line")
+  void andIfTheLineIsOnlySlow() {
+    heal.run();
+    List<String> far = ScriptedFleet.site("d002");
+    new SlowLine(fleet.world, one -> far.contains(one.from()) && !far.contains(one.to()))
+        .setDelay(6_000);
+
+    Ask ask = ask(SEEN.formatted(""), OptionalLong.empty(), true);
+    fleet.finish(ask);
+
+    assertThat(ask.unreached()).as("behind a slow line").isEmpty();
+  }
+
+  @Test
   void whyShowsTheFactsThatItCanReachOfARowThatIsDecided() {
     heal.run();
     Deployment program = fleet.deploy("p", QUIET.formatted("_"), StartPoint.BEGINNING);

@@ -39,4 +39,28 @@ class SealsOfTuplesTest {
         .as("the evidence of a tuple that holds")
         .isInstanceOf(Tally.Marks.class);
   }
+
+  @Test
+  @KnownBug("the seal of the deletion")
+  void theDeletionOfATupleThatOnlyOldRulesHeldHasOneToo() {
+    var fleet = new OfficeFleet(1, 2, 2, 1);
+    String held =
+        """
+        .state o(parcel: symbol) .output o
+        +o(p) @ t :- scan{parcel: p, at: t, status: "hold"}.
+        -o(p) @ t :- scan{parcel: p, at: t, status: "release"}.
+        """;
+    Deployment program = fleet.deploy("held", held);
+    fleet.send("scan", "P", "d000", HOUR, "hold");
+    fleet.send("scan", "P", "d001", 2 * HOUR, "cleared");
+    fleet.close(3 * HOUR, "d000", "d001");
+    fleet.nodes.settle();
+    new Reviser(fleet.nodes, "t0").replace(program, held.replace("release", "cleared"));
+    fleet.close(4 * HOUR, "d000", "d001");
+    fleet.nodes.world.run(20_000);
+
+    List<Tally.Answer> changes = fleet.answers("t0", program);
+    assertThat(changes).hasSize(2);
+    assertThat(changes.getLast().seal()).as("the seal of the deletion").isPresent();
+  }
 }

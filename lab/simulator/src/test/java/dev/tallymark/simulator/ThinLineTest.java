@@ -43,6 +43,22 @@ class ThinLineTest {
     assertThat(many).isLessThan(3_000).isLessThan(few * 3 / 2);
   }
 
+  @Test
+  @KnownBug("just after the line became thin")
+  void theAlertGoesOnWhenABusyLineBecomesThin() {
+    var site = new LineFleet(2, 2, 100_000);
+    site.line.change(new FakeLine.Spec(2_000, 250, 100));
+    long calm = site.run(5, 20);
+    var _ = site.deployOverHistory("old", Priority.BACKGROUND);
+    site.run(4, 20);
+
+    site.line.change(new FakeLine.Spec(256, 60_000, 100));
+
+    assertThat(site.run(8, 20))
+        .as("just after the line became thin")
+        .isLessThanOrEqualTo(calm + 500);
+  }
+
   private static long idleBytesASecond(int shards) {
     var site = new LineFleet(4, shards, 0);
     var _ = site.deployFromNow("normal", Priority.NORMAL);

@@ -107,6 +107,20 @@ class UndefinedResultsTest {
   }
 
   @Test
+  @KnownBug("two facts with no value")
+  void andOneThatComesJustAfterTheFact() {
+    Deployment program = fleet.deploy("partial", OUT + DIVIDES);
+    fleet.settle();
+    fleet.scan("p", "d000", 1, "arrive");
+    ScriptedFleet.site("d000").forEach(member -> fleet.member(member).crash());
+    ScriptedFleet.site("d000").forEach(member -> fleet.member(member).start());
+    fleet.scan("q", "d000", 1, "arrive");
+    fleet.close(HOUR, "d000", "d001");
+
+    assertThat(undefined(program)).as("two facts with no value").isEqualTo(2);
+  }
+
+  @Test
   void theSealThatCoversAResultCountsItAtACrowdedDepotToo() {
     String joins = OUT + "out(%d / (t + u - 2)) :- scan{at: t, depot: d}, scan{at: u, depot: d}.";
     for (int i = 0; i < 20; i++) {

@@ -72,6 +72,19 @@ class WaitsBesideReferencesTest {
   }
 
   @Test
+  @KnownBug("an edit beside an open wait")
+  void althoughItsWaitCouldBeHandedOver() {
+    String text = RULE.formatted(UNCANCELLED);
+    fleet.deploy("o", text);
+    pickUp("open", 1, 200);
+    closeAndExpire(100);
+
+    assertThat(edit(text.replace("u <= e", "u <= e + 2h")))
+        .as("an edit beside an open wait")
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
   void aLateFactsDeadlineCountsToo() {
     String text = RULE.formatted(UNCANCELLED) + ".late scan 6h";
     fleet.deploy("o", text);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.DisclosureCap;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Priority;
 import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.tally.Tally;
@@ -120,6 +121,23 @@ class WhoseCapTest {
     fleet.close(30 * HOUR, "d001");
     assertThat(fleet.answers("t0", requireNonNull(fleet.catalog.fleet().programs().get("own"))))
         .hasSize(40);
+  }
+
+  @Test
+  @KnownBug("after the catalog has lost its changes")
+  void whatWasDisclosedCountsThoughTheCatalogGoesBack() {
+    cap(MISSING, 1_000);
+    Fleet before = fleet.catalog.fleet();
+    fleet.close(30 * HOUR, "d001");
+    assertThat(fleet.answers("t0", missing)).hasSize(40);
+    assertThat(drawn(MISSING)).isGreaterThanOrEqualTo(40);
+
+    fleet.catalog.loseChangesSince(before);
+    fleet.world.run(60_000);
+
+    assertThat(drawn(MISSING))
+        .as("after the catalog has lost its changes")
+        .isGreaterThanOrEqualTo(40);
   }
 
   private void cap(String scope, long values) {

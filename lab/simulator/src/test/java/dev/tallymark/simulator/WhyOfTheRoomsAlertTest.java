@@ -83,6 +83,18 @@ class WhyOfTheRoomsAlertTest {
   }
 
   @Test
+  @KnownBug("beside a scan of the next day")
+  void norForThoseOfTheSameDays() {
+    scan(5, "arrive");
+    scan(28, "arrive");
+    close(45);
+
+    assertThat(why(Map.of("parcel", "P", "last_seen", 5 * HOUR)).verdict())
+        .as("beside a scan of the next day")
+        .isEqualTo(Verdict.REFUTED);
+  }
+
+  @Test
   void aRecentParcelHasAWholeProofOnceOldFactsHaveExpired() {
     scan(2_400, "arrive");
     close(2_500);

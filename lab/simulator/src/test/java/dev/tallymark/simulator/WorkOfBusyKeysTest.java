@@ -82,6 +82,48 @@ class WorkOfBusyKeysTest {
         });
   }
 
+  @Test
+  @KnownBug("the growth of the work")
+  void aCounter() {
+    assertLinearInOneParcel(
+        """
+        .state seen(parcel: symbol, n: number)
+        +seen(p, 1) @ t :- scan{parcel: p, at: t}, !seen(p, _) @ t.
+        +seen(p, n + 1) @ t :- scan{parcel: p, at: t}, seen(p, n) @ t.
+        -seen(p, n) @ t :- scan{parcel: p, at: t}, seen(p, n) @ t.
+        o(p, t, n) :- scan{parcel: p, at: t}, seen(p, n) @ t.
+        """);
+  }
+
+  @Test
+  @KnownBug("the growth of the work")
+  void aStateThatEachOtherStatusReplaces() {
+    assertLinearInOneParcel(
+        """
+        .state last(parcel: symbol, status: number)
+        +last(p, s) @ t :- scan{parcel: p, at: t, status: s}.
+        -last(p, s) @ t :- scan{parcel: p, at: t, status: n}, last(p, s) @ t, s != n.
+        o(p, t, s) :- scan{parcel: p, at: t}, last(p, s) @ t.
+        """);
+  }
+
+  private static void assertLinearInOneParcel(String rules) {
+    assertLinear(
+        count -> {
+          OfficeFleet fleet =
+              fleetOf(
+                  ".stream scan(parcel: symbol, depot: symbol owner, at: time clock, status: number)");
+          Deployment program =
+              fleet.deploy("o", ".decl o(parcel: symbol, at: time, n: number) .output o\n" + rules);
+          var rows = new ArrayList<byte[]>();
+          for (long i = 0; i < count / 4; i++) {
+            rows.add(Values.encode(List.of("NOREAD", "d000", DAY + i, i % 5)));
+          }
+          assertThat(fleet.append("d000", "scan", rows)).isInstanceOf(Depot.Acked.class);
+          return workThrough(2 * DAY, fleet, program);
+        });
+  }
+
   private static void assertLinear(LongUnaryOperator workFor) {
     long few = workFor.applyAsLong(600);
     assertThat(few).isPositive();

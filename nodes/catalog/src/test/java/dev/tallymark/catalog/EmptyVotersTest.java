@@ -70,6 +70,28 @@ class EmptyVotersTest {
   }
 
   @Test
+  @KnownBug("the programs of the disks that came back")
+  void andThoseThatComeBackLaterLoseNothing() {
+    Cluster cluster = found(3);
+    List<String> before = List.copyOf(cluster.newest().programs().keySet());
+    List<Machine<Catalog>> voters = cluster.voters();
+    List<FakeDisk.Copy> disks = voters.stream().map(voter -> voter.disk().copy()).toList();
+    lose(cluster.all());
+    voters.getLast().disk().grant(Permit.LOSS_ACCEPTED);
+    cluster.world.run(10_000);
+    cluster.commit(Cluster.add("later"));
+    cluster.world.run(3_000);
+
+    voters.forEach(voter -> voter.restore(disks.get(voters.indexOf(voter))));
+    voters.forEach(Machine::start);
+    cluster.world.run(30_000);
+
+    assertThat(cluster.newest().programs().keySet())
+        .as("the programs of the disks that came back")
+        .containsAll(before);
+  }
+
+  @Test
   void aSnapshotKeepsALossThatHasLeftNoGapYet() {
     Fleet genesis = new Cluster(1, 1, 2).genesis.fleet();
     var ledger = new Ledger(genesis);

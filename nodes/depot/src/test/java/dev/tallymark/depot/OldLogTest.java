@@ -3,6 +3,7 @@ package dev.tallymark.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.depot.log.Entries;
+import dev.tallymark.depot.log.FactBatch;
 import dev.tallymark.depot.log.IndexLimits;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.Point;
@@ -72,6 +73,26 @@ class OldLogTest {
       copy.append(List.of(Entries.read(new In(wire.toBytes()))));
     }
     assertKnowsEveryFact(copy);
+  }
+
+  /** Seals carry the digests off site. The guess is right, and has nothing but the facts. */
+  @Test
+  @KnownBug("a guess at an entry's facts")
+  void noDigestConfirmsAGuessAtTheFacts() {
+    var old = new Log(disk, Scans.STREAMS);
+    var guessed = new Log(new FailingDisk(), Scans.STREAMS);
+    guessed.rename(old.name());
+    guessed.restart(old.base());
+
+    for (long at = old.start(); at < old.length(); at++) {
+      guessed.append(
+          List.of(
+              old.read(at) instanceof Entry.Facts facts
+                  ? new Entry.Facts(facts.stream(), FactBatch.of(List.copyOf(facts.rows())))
+                  : old.read(at)));
+    }
+
+    assertThat(guessed.end()).as("a guess at an entry's facts").isNotEqualTo(end);
   }
 
   private void assertKnowsEveryFact(Log log) {

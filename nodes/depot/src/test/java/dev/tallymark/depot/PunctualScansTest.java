@@ -123,6 +123,14 @@ class PunctualScansTest {
   }
 
   @Test
+  @KnownBug("after two minutes of refusals")
+  void aScannerWithNoKeyThatIsAlwaysRefusedIsGivenUpToo() {
+    turnAway(120, _ -> new Depot.Origin(Optional.of("belt"), Optional.empty()));
+
+    assertThat(lagOfCloses(rig)).as("after two minutes of refusals").isLessThan(1100);
+  }
+
+  @Test
   void aScannerThatAnOverloadPutsMinutesBehindLosesNoScan() {
     for (long restMillis : List.of(0, 700, 1500)) {
       long at = rig.world.wallMillis();

@@ -80,6 +80,17 @@ class SlowSpareTest {
   }
 
   @Test
+  @KnownBug("a failover to a slow spare")
+  void andThatTakesOneOfItsSyncs() {
+    Rig rig = justBeforeAClose();
+    rig.site.getFirst().pause();
+
+    assertThat(waitOfNextClose(rig))
+        .as("a failover to a slow spare")
+        .isLessThan(230 + 3 * SYNC_MILLIS / 2);
+  }
+
+  @Test
   void soIsOneThatIsHeardButHearsNothing() {
     for (int deaf = 0; deaf < 2; deaf++) {
       Rig rig = justBeforeAClose();
