@@ -6,6 +6,7 @@ import dev.tallymark.fakes.TestPorts;
 import dev.tallymark.server.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -21,6 +22,9 @@ import tools.jackson.databind.node.ObjectNode;
  * lab/checks/stores/record.py} recorded them.
  */
 class StoredFleetsIT {
+  /** Less than the time from a fleet's stop to its last close. */
+  private static final long KEPT_MILLIS = Duration.ofDays(3).toMillis();
+
   @TempDir Path temp;
 
   @ParameterizedTest
@@ -96,12 +100,17 @@ class StoredFleetsIT {
                     .text()
                     .matches("(?s).*\"(queued|backfilling)\".*"));
       }
+      // Facts then expire while the later calls are worked through, which saves waiting for both.
+      Node admin = cluster.node("t0").as(cluster.adminToken());
+      String spans = "{\"answers_ms\": null, \"facts_ms\": " + KEPT_MILLIS + "}";
+      admin.insistIfMatch(admin.etagOf("/v1/retention"), "PUT", "/v1/retention", spans).is(200);
       for (JsonNode call : record.get("later_calls")) {
         cluster
             .node(call.get(0).asString())
             .insist(call.get(1).asString(), call.get(2).asString(), call.get(3).asString())
             .is(200);
       }
+      checkThatStoredFactsExpire(cluster, record);
       checkLaterAnswers(cluster.node("t0"), record);
     } finally {
       Shell.tallymark("down", "--dir", dir);
@@ -176,6 +185,35 @@ class StoredFleetsIT {
             .as("%s of %s", field, program.getKey())
             .isEqualTo(program.getValue().get("versions").findValues(field));
       }
+    }
+  }
+
+  /** Every tally node must outlive the expiry, and each depot drop what the earlier build wrote. */
+  private static void checkThatStoredFactsExpire(Cluster cluster, JsonNode record)
+      throws Exception {
+    long stoppedAt = record.get("stopped_at").longValue();
+    for (String tally : List.of("t0", "t1", "t2")) {
+      Node node = cluster.node(tally);
+      Shell.eventually(
+          tally + " to know of the expiry",
+          () ->
+              node.insist("GET", "/v1/retention", "")
+                      .is(200)
+                      .json()
+                      .path("expired_through")
+                      .asLong(0)
+                  >= stoppedAt);
+    }
+    for (String depot : List.of("d000", "d001")) {
+      Node node = cluster.node(depot + "-a");
+      Shell.eventually(
+          "the stored facts of " + depot + " to expire",
+          () ->
+              node.insist("GET", "/v1/facts/scan", "")
+                  .is(200)
+                  .text()
+                  .lines()
+                  .allMatch(fact -> Json.MAPPER.readTree(fact).get("at").longValue() > stoppedAt));
     }
   }
 
