@@ -28,4 +28,6 @@ A twin with another count, or with rows beyond its close, is refused as before a
 Readers that look back, such as the alert that waits for a scan, now go on too, where they were suspended. Expiry no longer waits for a lost office, and that mechanism is deleted.
 A program that tests a blinded column has its own copy of the rows, which nothing deletes. It is now suspended, with a remedy, where some such programs went on with the risk of a second row. The twin writes all its deletions in one turn, which we did not time.
 
+Most of those suspensions have since been [mended](bugs/readers-stayed-suspended-after-a-lost-office.md).
+
 **Tests.** `LostOfficeCampaignTest` holds every shape of reader against the oracle across a loss. `LostOfficeTest` has the two bugs, and two new mutants.

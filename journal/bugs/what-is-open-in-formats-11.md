@@ -12,7 +12,7 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N61 | A finished pickup that was due next year bars every change of a program that waits at the depots | `RefusalsOfChangesTest.butAFinishedPickup…` |
 | N41 | Answers wait for depots or streams that they do not need | `CrowdedPaceTest.andSoItDoesWithNoRoomAtAll` and three in `NeedlessWaitsTest`, which were there already |
 | new | [Live programs lag while thousands backfill](live-programs-lag-beside-a-mass-backfill.md) | `CutsBesideBackfillsTest` |
-| new | After an office has begun anew, its readers stay suspended if the tally nodes died with it, or if 9e5374a43 had sent them a row dated ahead. Both went on before [readers kept their state](../readers-keep-their-state-when-the-office-is-lost.md), which we keep since it ended a wrong answer | none |
+| new | After an office has begun anew, [a few of its readers](readers-stayed-suspended-after-a-lost-office.md) stay suspended | `LostOfficeTest.andThatReaderGoesOnToo` |
 | new | [Answers that 9e5374a43 had erased](a-change-from-before-the-upgrade-kept-its-old-catch-up.md) come again at the first change | none |
 | new | A retired depot's row is stamped with its distant deadline, and no version may begin before that | `ChangesAfterADepotEndsTest.aRetiredDepotsDistantDeadline…` |
 

@@ -4,7 +4,6 @@ import static dev.tallymark.simulator.OfficeFleet.OFFICE;
 import static dev.tallymark.simulator.OfficeFleet.SCHEMA;
 import static dev.tallymark.simulator.ReferenceCampaignTest.SHAPES;
 import static dev.tallymark.simulator.ScriptedFleet.site;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
@@ -39,7 +38,7 @@ class LostOfficeCampaignTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void everyReaderGoesOnOrIsSuspendedWithNoFalseRow(long seed) {
+  void everyReaderGoesOn(long seed) {
     var play = new ReferencePlay(seed);
     OfficeFleet fleet = play.fleet.withOffice();
     play.sites.add(OFFICE);
@@ -68,15 +67,7 @@ class LostOfficeCampaignTest {
     play.sites.forEach(site -> fleet.close(Time.FOR_EVER, site));
     fleet.nodes.world.run(60_000);
 
-    for (ReferencePlay.Reader reader : play.readers) {
-      boolean testsABlindedKey = reader.source().matches("(?s).*(\"p1\"|contains).*");
-      if (testsABlindedKey
-          && fleet.nodes.tally("t0").node().suspended(reader.program()).isPresent()) {
-        assertThat(fleet.rows(reader.program())).isSubsetOf(play.modelOf(reader));
-      } else {
-        play.judge(reader);
-      }
-    }
+    play.readers.forEach(play::judge);
   }
 
   private static void playSteps(ReferencePlay play, int from, int to) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.depot.Depot;
+import dev.tallymark.depot.SnapshotStep;
 import dev.tallymark.depot.pair.SiteBackup;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.language.core.Reference;
@@ -15,6 +16,7 @@ import dev.tallymark.node.Permit;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.PurgeReports;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
@@ -210,10 +212,106 @@ class LostOfficeTest {
     lose(null);
     acceptLoss(List.of("office-a"));
     new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
+    fleet.send("booked", "q", "d000", 10_002L, "ann");
     fleet.close(60_000, "d000", "d001", OFFICE);
     rest();
 
-    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "gold"));
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "gold"), List.of("q", "new"));
+  }
+
+  @Test
+  void aFleetThatKeepsAllFactsAwaitsNoPurgeAfterwards() {
+    fleet.change("account", false, "bob", Reference.BEGINNING, "lost with the office", 1L);
+    fleet.deploy("tiers", TIERS);
+    fleet.close(10_000, "d000", "d001", OFFICE);
+    rest();
+    lose(null);
+    acceptLoss(List.of("office-a"));
+    new OfficeWriter(fleet).snapshot("after the loss", Map.of("ann", "new"));
+    fleet.close(20_000, "d000", "d001", OFFICE);
+    rest();
+    rest();
+
+    assertThat(PurgeReports.awaited(fleet.nodes.catalog.fleet())).isEmpty();
+    assertThat(fleet.nodesWith("lost with the office")).isEmpty();
+  }
+
+  @Test
+  void aRowThatWasDatedAheadIsLostAndItsReadersGoOn() {
+    Deployment tiers = fleet.deploy("tiers", TIERS);
+    fleet.close(10_000, "d000", "d001", OFFICE);
+    fleet.releaseEarly("account", OfficeFleet.row(false, "ann", 12_000L, "dated ahead", 1L));
+    assertThat(fleet.nodesWith("dated ahead")).contains("t0");
+
+    fleet.send("booked", "p", "d000", 15_000L, "ann");
+    beginAnewWith(Map.of("ann", "new"));
+
+    assertThat(fleet.rows(tiers)).containsExactly(List.of("p", "new"));
+  }
+
+  @Test
+  void whatAReaderHasDerivedFromSuchARowGivesNoAnswer() {
+    assertThat(listedBesideARowDatedAhead()).isSubsetOf(List.of(List.of("p", "ann", 1L)));
+  }
+
+  @Test
+  @KnownBug("the reader's rows")
+  void andThatReaderGoesOnToo() {
+    assertThat(listedBesideARowDatedAhead()).as("the reader's rows").isNotEmpty();
+  }
+
+  private List<List<Object>> listedBesideARowDatedAhead() {
+    Deployment listed =
+        fleet.deploy(
+            "listed",
+            """
+            .decl o(p: symbol, c: symbol, z: number) .output o
+            o(p, c, z) :- scan{parcel: p, status: s, at: t}, account{customer: c, tier: s, zone: z} @ t.
+            """);
+    fleet.close(10_000, "d000", "d001", OFFICE);
+    fleet.releaseEarly("account", OfficeFleet.row(false, "ann", 10_001L, "new", 77L));
+    fleet.send("scan", "p", "d000", 15_000L, "new");
+    rest();
+    beginAnewWith(Map.of("ann", "new"));
+    return fleet.rows(listed);
+  }
+
+  @Test
+  void aReaderWithItsOwnRowsGoesOnAndLosesThem() {
+    fleet.change("person", false, "p1", Reference.BEGINNING, "lost with the office", "x");
+    fleet.close(10_000, "d000", "d001", OFFICE);
+    Deployment own =
+        fleet.deploy(
+            "own",
+            """
+            .decl o(p: symbol, n: number) .output o
+            o(p, strlen(n)) :- scan{parcel: p, at: t}, person{id: p, name: n, mail: "x"} @ t.
+            o(p, 0) :- scan{parcel: p, at: t}, !person{id: "p1"} @ t.
+            """);
+    rest();
+    assertThat(fleet.nodesWith("lost with the office")).containsAnyOf("t0", "t1", "t2");
+    lose(null);
+    acceptLoss(List.of("office-a"));
+    fleet.send("scan", "p1", "d000", 15_000L, "out");
+    int person = OfficeFleet.SCHEMA.streamNumber("person");
+    for (var step : List.of(new SnapshotStep.Begin(), new SnapshotStep.End(0))) {
+      fleet.call(OFFICE, (node, done) -> node.snapshot(person, "empty", step, done));
+    }
+    rest();
+    fleet.close(20_000, "d000", "d001", OFFICE);
+    rest();
+    rest();
+
+    assertThat(fleet.rows(own)).containsExactly(List.of("p1", 0L));
+    assertThat(fleet.nodesWith("lost with the office")).isEmpty();
+  }
+
+  private void beginAnewWith(Map<String, String> tiers) {
+    lose(null);
+    acceptLoss(List.of("office-a"));
+    new OfficeWriter(fleet).snapshot("after the loss", tiers);
+    fleet.close(20_000, "d000", "d001", OFFICE);
+    rest();
   }
 
   @Test

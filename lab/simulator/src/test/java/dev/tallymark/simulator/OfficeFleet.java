@@ -10,6 +10,9 @@ import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.depot.CommittedLog;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.depot.DepotNode;
+import dev.tallymark.depot.Entry;
+import dev.tallymark.depot.log.Log;
+import dev.tallymark.depot.log.Streams;
 import dev.tallymark.engine.Values;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
@@ -18,6 +21,8 @@ import dev.tallymark.language.core.Column;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.Batch;
+import dev.tallymark.node.Disk;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
@@ -31,10 +36,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A scripted fleet with references, which remembers all that it was given, for the oracle. */
 final class OfficeFleet {
@@ -135,6 +142,48 @@ final class OfficeFleet {
       facts.add(new Fact(reference, OFFICE, clock, Values.decode(row)));
     }
     return reply;
+  }
+
+  /** Stores a row for the readers before it is closed, as builds before formats 11 did. */
+  void releaseEarly(String reference, byte[] row) {
+    for (String name : ScriptedFleet.site(OFFICE)) {
+      nodes.member(name).crash();
+      var items = new TreeMap<>(nodes.member(name).disk().copy().items());
+      new Log(diskOf(items), new Streams(schema))
+          .append(List.of(new Entry.Facts(schema.streamNumber(reference), List.of(row))));
+      nodes.member(name).restore(new FakeDisk.Copy(items));
+    }
+    ScriptedFleet.site(OFFICE).forEach(name -> nodes.member(name).start());
+    nodes.world.run(60_000);
+  }
+
+  private static Disk diskOf(TreeMap<byte[], byte[]> items) {
+    Disk view = FakeDisk.viewOf(new FakeDisk.Copy(items));
+    return new Disk() {
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        return view.get(key);
+      }
+
+      @Override
+      public List<Item> scan(byte[] from, byte[] to, int maxItems, int maxBytes) {
+        return view.scan(from, to, maxItems, maxBytes);
+      }
+
+      @Override
+      public void write(Batch batch) {
+        for (Batch.Edit edit : batch.edits()) {
+          if (edit instanceof Batch.Put put) {
+            items.put(put.key(), put.value());
+          }
+        }
+      }
+
+      @Override
+      public void sync(Runnable done) {
+        done.run();
+      }
+    };
   }
 
   Depot.Reply append(String site, String stream, List<byte[]> rows) {

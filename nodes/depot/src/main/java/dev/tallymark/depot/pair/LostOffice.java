@@ -43,7 +43,7 @@ final class LostOffice {
   private final Runnable endSession;
   private final Map<String, SeenPoints> replies = new HashMap<>();
 
-  /** The furthest that any twin has come, as they say when they are greeted. */
+  /** The furthest that any twin has come, as they say when greeted or their nodes remember. */
   private Reach twins = Reach.START;
 
   /** The programs whose answers may rest on a close that the new log would take back. */
@@ -77,6 +77,7 @@ final class LostOffice {
   void receive(String from, SeenPoints seen) {
     if (round != SeenPoints.UNASKED && seen.round() == round) {
       replies.put(from, seen);
+      noteReach(seen.sealed());
     }
   }
 
@@ -86,10 +87,12 @@ final class LostOffice {
       RestoreCheck.endFlow(self, from, route, ack);
     } else if (self.site().isOffice() && fromTwin instanceof Reply.Open open) {
       Order order = Order.decode(open.have());
-      twins =
-          Stream.concat(order.have().reaches(), order.rows().have().reaches())
-              .reduce(twins, (one, other) -> other.isAfter(one) ? other : one);
+      Stream.concat(order.have().reaches(), order.rows().have().reaches()).forEach(this::noteReach);
     }
+  }
+
+  private void noteReach(Reach reach) {
+    twins = reach.isAfter(twins) ? reach : twins;
   }
 
   /** The pair has a log again, so the operator's word must not lie there for the next loss. */
@@ -162,7 +165,7 @@ final class LostOffice {
     return replies.values().stream().mapToLong(SeenPoints::horizon).max().orElseThrow();
   }
 
-  /** A twin that has started again has its checkpoint's closes, and its node remembers more. */
+  /** A node may know of more of the log than of its seals, as it does after an upgrade. */
   private boolean twinsHaveTheLastClose() {
     return replies.values().stream()
             .allMatch(it -> it.of(self.depot).position() <= twins.position())

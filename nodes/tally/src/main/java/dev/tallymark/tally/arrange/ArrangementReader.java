@@ -92,6 +92,10 @@ final class ArrangementReader {
     return Math.min(savedFirstRead, readTimes.map(times -> times.next(input)).orElse(Time.NEVER));
   }
 
+  boolean readsOnlyClosedRows() {
+    return readTimes.filter(ReadTimes::areClosed).isPresent();
+  }
+
   /** A reader that sleeps through the closes would hold the purge through this time back. */
   void makeWayForPurge(long time) {
     if (readTimes.isPresent() && firstRead() <= time) {
@@ -111,6 +115,7 @@ final class ArrangementReader {
   boolean mayMove() {
     return successor instanceof SharedArrangement next
         && beginsInTime(next)
+        && (current.lostAfter == Time.FOR_EVER || readsOnlyClosedRows())
         && !current.mayHaveLostRowsFrom(floorForMoving())
         && !next.mayHaveLostRowsFrom(floorForMoving());
   }

@@ -210,7 +210,11 @@ public final class Arrangements {
                         engine,
                         input,
                         requireNonNull(tables.get(relation)),
-                        ReadTimes.of(setup.stage(), relation, planned.program().firstRead()),
+                        ReadTimes.of(
+                            planned.plan(),
+                            setup.stage(),
+                            input.read(),
+                            planned.program().firstRead()),
                         owner,
                         requireNonNull(chosen.get(relation))));
           }

@@ -99,6 +99,7 @@ final class Rewrites {
           store.room() == RowRoom.AMPLE
               ? merge(settled).or(() -> purge(settled, now - limits.purgeMillis())).orElse(null)
               : purge(settled, now).orElse(null);
+      copy = copy == null ? withoutLostRows(settled).orElse(null) : copy;
       copy = copy == null ? withoutOverdueRows(settled).orElse(null) : copy;
       leastFreeBytes = copy == null ? 0 : store.freeBytes() / 2;
       sources().forEach(source -> restsUntil.put(source, now + RETRY_MILLIS));
@@ -251,6 +252,19 @@ final class Rewrites {
         .filter(one -> one.rows.hasOverdueRows(one.floor))
         .findFirst()
         .map(one -> begin(one.supply.values(), List.copyOf(one.readers)));
+  }
+
+  private Optional<RowCopy> withoutLostRows(List<SharedArrangement> settled) {
+    return settled.stream()
+        .filter(one -> one.lostAfter != Time.FOR_EVER && !isTooLargeToCopy(one))
+        .filter(one -> one.readers.stream().allMatch(ArrangementReader::readsOnlyClosedRows))
+        .findFirst()
+        .map(
+            one ->
+                begin(
+                    one.supply.values(),
+                    List.copyOf(one.readers),
+                    row -> one.rows.clockAt(row) > one.lostAfter));
   }
 
   private static List<ArrangementReader> misfits(SharedArrangement one) {

@@ -350,16 +350,27 @@ public final class RowIntake {
    * The office has lost its log, and the new one will bring a snapshot of each reference. An
    * arrangement that has just what the lost log had closed goes on in the new one, with its
    * readers' states. Says whether there was any.
+   *
+   * <p>One that has later rows too is first copied without them. Its place among the refused is
+   * taken by those of its readers that may have derived something from those rows.
    */
-  public boolean goOnInNewLog(String office, Reach restart, Schema schema) {
+  public boolean goOnInNewLog(String office, Reach restart, Schema schema, List<Long> refused) {
     boolean any = false;
     for (SharedArrangement one : store.all()) {
       int stream = one.spec().stream();
       Reach reach = frontier.coverage(office).of(one.id);
-      if (store.isOfAReference(one)
-          && one.supply.phase == Supply.Phase.ORDERED
-          && LostLog.leadsTo(reach, restart, stream)
-          && one.rows.greatestClock() <= reach.mark(stream).through()) {
+      if (!store.isOfAReference(one)
+          || one.supply.phase != Supply.Phase.ORDERED
+          || !LostLog.leadsTo(reach, restart, stream)) {
+        continue;
+      }
+      if (one.rows.greatestClock() > reach.mark(stream).through()) {
+        one.lostAfter = reach.mark(stream).through();
+        refused.remove(Long.valueOf(RowOrder.asReader(one.id)));
+        one.readers.stream()
+            .filter(reader -> !reader.readsOnlyClosedRows())
+            .forEach(reader -> refused.add(reader.name.program()));
+      } else {
         LostKeys.delete(one, restart.mark(stream).through() + 1, schema, store::makeRoom);
         frontier.skip(office, one.id, restart);
         appended = true;

@@ -43,6 +43,9 @@ final class SharedArrangement {
   /** A search has found no row of a reference that was ended up to this time. */
   long purgedThrough = Time.NEVER;
 
+  /** A reference's later rows were not closed when the office was lost, and must not be read. */
+  long lostAfter = Time.FOR_EVER;
+
   /** Null until the twin has made cuts since the arrangement was created. */
   @Nullable Cut cut;
 

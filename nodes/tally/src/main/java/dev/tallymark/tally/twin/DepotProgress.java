@@ -70,6 +70,11 @@ final class DepotProgress {
     coverage = coverage.with(programs, coverage.usual());
   }
 
+  /** The program needs nothing of the log before that. The flow must then be opened anew. */
+  void skip(long program, Reach reach) {
+    coverage = coverage.with(ProgramSet.of(List.of(program)), reach);
+  }
+
   private static Coverage following(Coverage before, ProgramSet programs, ProgramSet fresh) {
     return before.retain(programs).with(fresh, Reach.START);
   }

@@ -28,6 +28,7 @@ import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.arrange.RowIntake;
 import dev.tallymark.tally.view.TwinView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -458,20 +459,44 @@ final class DepotSource implements Inlink.Receiver {
   public void expired(List<Long> refused, long keptFrom, byte[] restart) {
     isOpening = false;
     undisturbedUntil = Long.MIN_VALUE;
-    if (restart.length > 0
-        && isOffice()
-        && context.rows.goOnInNewLog(
-            depot, Reach.read(new In(restart)), context.schemas.newest())) {
+    var left = new ArrayList<>(refused);
+    if (restart.length > 0 && isOffice() && goOnInNewLog(Reach.read(new In(restart)), left)) {
       context.receiver.moved(false);
       reopen();
       return;
     }
-    List<Long> readers = context.rows.programsRefused(refused, keptFrom);
+    List<Long> readers = context.rows.programsRefused(left, keptFrom);
     if (readers.isEmpty()) {
       context.receiver.moved(false);
     } else {
       context.refusals.heard(depot, readers);
     }
+  }
+
+  /**
+   * Says whether any program or arrangement has gone on in the new log of an office that was lost.
+   * Those that may do so at a later refusal are taken off the list.
+   */
+  private boolean goOnInNewLog(Reach restart, List<Long> refused) {
+    boolean any = false;
+    for (long reader : List.copyOf(refused)) {
+      if (RowOrder.arrangementOf(reader).isPresent()) {
+        continue;
+      }
+      Reach reach = coverage().of(reader);
+      if (reach.position() == 0 || !restart.isAfter(reach)) {
+        continue;
+      }
+      if (context.receiver.isAwake(reader)) {
+        refused.remove(Long.valueOf(reader));
+      } else if (context.receiver.deletionsOfOwnRows(reader, reach, restart).orElse(null)
+          instanceof List<Item> deletions) {
+        context.receiver.take(deletions);
+        progress.skip(reader, restart);
+        any = true;
+      }
+    }
+    return context.rows.goOnInNewLog(depot, restart, context.schemas.newest(), refused) || any;
   }
 
   @Override

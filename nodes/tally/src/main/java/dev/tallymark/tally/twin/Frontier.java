@@ -56,6 +56,12 @@ final class Frontier implements DepotSource.Owner {
 
     boolean readsOnlyArrangements(long program);
 
+    /** Whether it runs here, and has work left. */
+    boolean isAwake(long program);
+
+    /** See {@link LostOwnRows#deletions}. */
+    Optional<List<Item>> deletionsOfOwnRows(long program, Reach reach, Reach restart);
+
     /** {@code isLast} if every depot has now made some close, which live answers wait for. */
     void moved(boolean isLast);
 

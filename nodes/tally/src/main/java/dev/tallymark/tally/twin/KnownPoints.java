@@ -73,7 +73,7 @@ public final class KnownPoints {
     var news = new ArrayList<Point>();
     for (Point one : points) {
       Point before = of(one.depot());
-      Point after = before.raisedTo(one.point(), one.closes());
+      Point after = before.raisedTo(one.point(), one.closes(), one.sealed());
       if (after != before) {
         byDepot.put(after.depot(), after);
         news.add(after);

@@ -129,7 +129,7 @@ public final class Lacks {
                   lose(
                       programs,
                       frontier.sites().isOffice(depot)
-                          ? "the office has purged or lost rows that it was built from. It goes on by itself if it needs none of them after its last `progress`. Otherwise add the program again, with a later `start`"
+                          ? "the office has purged or lost rows that it was built from. Unless it goes on within a minute, it still needs them: delete the program, and add it again with a later `start`"
                           : "no node has a copy, and %s has expired facts that it was built from. Add the program again, with a later `start`, or with a `since`"
                               .formatted(depot)));
     }

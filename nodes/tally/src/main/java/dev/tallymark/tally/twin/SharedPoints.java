@@ -113,7 +113,14 @@ public final class SharedPoints {
     HeardCloses closes = closesOf(site.depot());
     long horizon = closes.endedStreams().isEmpty() ? closes.horizon() : Time.FOR_EVER;
     long present = site.isOffice() ? middleClose() : Time.NEVER;
-    send(node, told.toSite(catalog.current().tallies(), watched, horizon, present));
+    send(
+        node,
+        told.toSite(
+            catalog.current().tallies(),
+            watched,
+            horizon,
+            present,
+            known.of(site.depot()).sealed()));
   }
 
   private long middleClose() {

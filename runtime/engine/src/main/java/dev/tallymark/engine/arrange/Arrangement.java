@@ -264,6 +264,10 @@ public final class Arrangement {
     return decoder.hasSymbols(column);
   }
 
+  public long clockAt(long position) {
+    return get(position, clockColumn());
+  }
+
   /** No row that was ever here had an earlier clock. */
   public long leastClock() {
     return table.leastClock();

@@ -137,7 +137,7 @@ public final class EndedRows {
   }
 
   private long clockOf(long row) {
-    return rows.get(row, rows.clockColumn());
+    return rows.clockAt(row);
   }
 
   private ByteBuffer keyOf(long row) {

@@ -25,10 +25,10 @@ public record PurgeReports(long doneThrough, SortedMap<String, Long> byNode) {
         reporters(fleet).stream().mapToLong(reports::of).min().orElse(Time.NEVER));
   }
 
-  /** The nodes that the purge under way waits for. */
+  /** The nodes that the purge under way waits for. None is under way while all facts are kept. */
   public static List<String> awaited(Fleet fleet) {
     Retention retention = fleet.retention();
-    return doneThrough(fleet) >= retention.purgedThrough()
+    return retention.factsMillis().isEmpty() || doneThrough(fleet) >= retention.purgedThrough()
         ? List.of()
         : reporters(fleet).stream()
             .filter(node -> retention.reports().of(node) < retention.purgedThrough())

@@ -1,5 +1,6 @@
 package dev.tallymark.node.link;
 
+import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.fleet.HeardCloses;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.In;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
  */
 public record HeardPoints(boolean asks, List<Point> points, Optional<Watch> watch) {
   private static final int WATCH_TAG = 0;
+  private static final int OFFICE_TAG = 1;
 
   /**
    * @param round names a question, and the reply to it
@@ -39,19 +41,33 @@ public record HeardPoints(boolean asks, List<Point> points, Optional<Watch> watc
     }
   }
 
-  /** A committed point of the depot's log, and the closes that an answer can have relied on. */
-  public record Point(String depot, LogPoint point, HeardCloses closes) {
+  /**
+   * A committed point of the depot's log, and the closes that an answer can have relied on.
+   *
+   * @param sealed the furthest seal, for the office alone. If that is lost, it begins anew from
+   *     these closes, which no checkpoint may have.
+   */
+  public record Point(String depot, LogPoint point, HeardCloses closes, Reach sealed) {
+    public Point(String depot, LogPoint point, HeardCloses closes) {
+      this(depot, point, closes, Reach.START);
+    }
+
     public static Point start(String depot) {
       return new Point(depot, LogPoint.START, HeardCloses.NONE);
     }
 
     /** This same object, if the others add nothing. */
-    public Point raisedTo(LogPoint otherPoint, HeardCloses otherCloses) {
+    public Point raisedTo(LogPoint otherPoint, HeardCloses otherCloses, Reach otherSealed) {
+      boolean isNewSeal = otherSealed.isAfter(sealed) && depot.equals(Reference.OFFICE);
       boolean isFurther = otherPoint.position() > point.position();
       HeardCloses both = closes.and(otherCloses);
-      return isFurther || !both.equals(closes)
-          ? new Point(depot, isFurther ? otherPoint : point, both)
+      return isFurther || isNewSeal || !both.equals(closes)
+          ? new Point(depot, isFurther ? otherPoint : point, both, isNewSeal ? otherSealed : sealed)
           : this;
+    }
+
+    private Point withSealOfOffice(Reach seal) {
+      return raisedTo(point, closes, seal);
     }
 
     private void write(Out out) {
@@ -70,15 +86,29 @@ public record HeardPoints(boolean asks, List<Point> points, Optional<Watch> watc
 
   public byte[] encode() {
     Out out = new Out().flag(asks).list(points, Point::write);
-    watch.ifPresent(one -> new TaggedFields().put(WATCH_TAG, one, Watch::write).write(out));
+    Optional<Reach> office =
+        points.stream().map(Point::sealed).filter(one -> one.isAfter(Reach.START)).findFirst();
+    if (watch.isPresent() || office.isPresent()) {
+      new TaggedFields()
+          .putIfPresent(WATCH_TAG, watch, Watch::write)
+          .putIfPresent(OFFICE_TAG, office, Reach::write)
+          .write(out);
+    }
     return out.toBytes();
   }
 
   public static HeardPoints decode(byte[] bytes) {
     var in = new In(bytes);
+    boolean asks = in.flag();
+    List<Point> points = in.list(Point::read);
+    if (!in.hasMore()) {
+      return new HeardPoints(asks, points, Optional.empty());
+    }
+    TaggedFields fields = TaggedFields.read(in);
+    Reach office = fields.get(OFFICE_TAG, Reach::read).orElse(Reach.START);
     return new HeardPoints(
-        in.flag(),
-        in.list(Point::read),
-        in.hasMore() ? TaggedFields.read(in).get(WATCH_TAG, Watch::read) : Optional.empty());
+        asks,
+        points.stream().map(one -> one.withSealOfOffice(office)).toList(),
+        fields.get(WATCH_TAG, Watch::read));
   }
 }

@@ -21,6 +21,7 @@ import java.util.TreeMap;
  *     has watched without a break since, so it was told what others saw later.
  * @param horizon in such a reply, the greatest close of the site that a twin has heard
  * @param present in a reply to the office, how far half of the depots have been heard to close
+ * @param sealed in such a reply, the office's furthest seal
  */
 public record SeenPoints(
     boolean asks,
@@ -29,20 +30,23 @@ public record SeenPoints(
     List<String> tallies,
     Optional<Long> watchedFrom,
     long horizon,
-    long present) {
+    long present,
+    Reach sealed) {
   /** The round of what nobody has asked for. */
   public static final long UNASKED = 0;
 
   private static final int WATCHED_TAG = 0;
   private static final int HORIZON_TAG = 1;
   private static final int PRESENT_TAG = 2;
+  private static final int SEALED_TAG = 3;
 
   public SeenPoints(boolean asks, long round, SortedMap<String, LogPoint> points) {
-    this(asks, round, points, List.of(), Optional.empty(), Time.NEVER, Time.NEVER);
+    this(asks, round, points, List.of(), Optional.empty(), Time.NEVER, Time.NEVER, Reach.START);
   }
 
-  public SeenPoints toSite(List<String> nodes, Optional<Long> watched, long closed, long now) {
-    return new SeenPoints(asks, round, points, nodes, watched, closed, now);
+  public SeenPoints toSite(
+      List<String> nodes, Optional<Long> watched, long closed, long now, Reach seal) {
+    return new SeenPoints(asks, round, points, nodes, watched, closed, now, seal);
   }
 
   public static SeenPoints question(long round) {
@@ -68,6 +72,7 @@ public record SeenPoints(
         .putIfPresent(WATCHED_TAG, watchedFrom, (length, out) -> out.natural(length))
         .put(HORIZON_TAG, horizon, (time, out) -> out.signed(time))
         .put(PRESENT_TAG, present, (time, out) -> out.signed(time))
+        .put(SEALED_TAG, sealed, Reach::write)
         .write(bytes);
     return bytes.toBytes();
   }
@@ -84,6 +89,7 @@ public record SeenPoints(
         tallies,
         fields.get(WATCHED_TAG, In::natural),
         fields.get(HORIZON_TAG, In::signed).orElse(Time.NEVER),
-        fields.get(PRESENT_TAG, In::signed).orElse(Time.NEVER));
+        fields.get(PRESENT_TAG, In::signed).orElse(Time.NEVER),
+        fields.get(SEALED_TAG, Reach::read).orElse(Reach.START));
   }
 }
