@@ -110,6 +110,22 @@ class OfficeChangesTest {
   }
 
   @Test
+  void norDoLateCopiesOfAllItsCalls() {
+    List<Line> monday = linesOf(Map.of("ann", "monday", "bob", "monday"));
+    office.snapshot("monday", Map.of("ann", "monday", "bob", "monday"));
+    office.snapshot("tuesday", Map.of("ann", "tuesday"));
+    List<Line> wednesday = linesOf(Map.of("ann", "wednesday"));
+    office.upload("wednesday", wednesday);
+    restartBoth();
+
+    office.upload("monday", monday);
+
+    assertThat(office.end("monday", monday)).isEqualTo(new SnapshotOutcome.TakenOver());
+    assertThat(office.end("wednesday", wednesday)).isInstanceOf(SnapshotOutcome.Stored.class);
+    assertThat(office.current()).isEqualTo(Map.of("ann", "wednesday"));
+  }
+
+  @Test
   void aSnapshotIsStoredOnceThoughItsReplyWasLost() {
     SnapshotOutcome first = office.snapshot("monday", Map.of("ann", "gold"));
     office.post("later", undated("ann", ""));

@@ -1,5 +1,7 @@
 package dev.tallymark.depot;
 
+import dev.tallymark.depot.log.ChangeReceipt;
+import dev.tallymark.depot.log.ChangeReceipts;
 import dev.tallymark.depot.log.Log;
 import dev.tallymark.depot.log.StagedRows;
 import dev.tallymark.depot.pair.Lead;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -74,8 +77,8 @@ final class ReferenceSnapshots {
       own.await(done);
     } else if (!note.id().equals(call.id())) {
       done.accept(
-          call.step() instanceof SnapshotStep.Begin
-              ? begin(stream, call.id())
+          call.step() instanceof SnapshotStep.Begin && !replacing(stream, call.id()).isRepeat(0)
+              ? begin(stream, call.id(), note.id())
               : reply(new SnapshotOutcome.TakenOver()));
     } else if (note.stored().isPresent()) {
       done.accept(reply(note.stored().get()));
@@ -88,7 +91,29 @@ final class ReferenceSnapshots {
     }
   }
 
-  private Depot.Reply begin(int stream, String id) {
+  /** A snapshot leaves a receipt when the next begins, since copies of its calls may still come. */
+  private ChangeReceipts.Call replacing(int stream, String id) {
+    String key = ReferenceIntake.SNAPSHOT_CLAIM + id;
+    return log.index()
+        .references()
+        .receipts()
+        .of(stream, key, OptionalLong.empty(), List.of(new byte[0]));
+  }
+
+  private void leaveReceipt(int stream, String id) {
+    ChangeReceipts.Call call = replacing(stream, id);
+    call.take(0);
+    long salt = host.random().nextLong();
+    long time = Math.max(lead.now(), intake.closedThrough(stream));
+    List<ChangeReceipt> receipt = call.receipt(salt, time).stream().toList();
+    append.accept(
+        List.of(new Entry.OpenChanges(stream, List.of(), List.of(), receipt, false, salt)));
+  }
+
+  private Depot.Reply begin(int stream, String id, String last) {
+    if (!last.isEmpty()) {
+      leaveReceipt(stream, last);
+    }
     var note = new SnapshotNote(id, Optional.empty());
     if (!change(SourceState.ofNotes(note.asNoteOf(nameOf(stream))))) {
       return Intake.noRoomForSources().reply();
