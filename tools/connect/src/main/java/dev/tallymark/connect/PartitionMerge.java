@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -44,7 +45,8 @@ final class PartitionMerge {
   }
 
   /**
-   * Those of one topic's records that no record which is still in Kafka can come before.
+   * The records that none of their topic's which is still in Kafka can come before. If a call to
+   * Kafka fails, it keeps them all.
    *
    * @param endsNow asks Kafka. An end from before the held records were fetched would not do, and a
    *     consumer's own idea of its lag may be that old.
@@ -54,12 +56,24 @@ final class PartitionMerge {
       List<TopicPartition> partitions,
       Function<List<TopicPartition>, Map<TopicPartition, Long>> endsNow,
       ToLongFunction<TopicPartition> position) {
-    if (partitions.stream().noneMatch(held::containsKey)) {
-      return List.of();
-    }
-    Map<TopicPartition, Long> ends = partitions.size() > 1 ? endsNow.apply(partitions) : Map.of();
-    Predicate<TopicPartition> hasMoreInKafka =
-        partition -> position.applyAsLong(partition) < ends.getOrDefault(partition, Long.MAX_VALUE);
+    List<List<TopicPartition>> topics =
+        partitions.stream().collect(Collectors.groupingBy(TopicPartition::topic)).values().stream()
+            .filter(own -> own.stream().anyMatch(held::containsKey))
+            .toList();
+    List<TopicPartition> asked =
+        topics.stream().filter(own -> own.size() > 1).flatMap(List::stream).toList();
+    Map<TopicPartition, Long> ends = asked.isEmpty() ? Map.of() : endsNow.apply(asked);
+    Set<TopicPartition> unread =
+        asked.stream()
+            .filter(it -> position.applyAsLong(it) < ends.getOrDefault(it, Long.MAX_VALUE))
+            .collect(Collectors.toSet());
+    var taken = new ArrayList<ConsumerRecord<byte[], byte[]>>();
+    topics.forEach(own -> taken.addAll(takeOfTopic(own, unread::contains)));
+    return taken;
+  }
+
+  private List<ConsumerRecord<byte[], byte[]>> takeOfTopic(
+      List<TopicPartition> partitions, Predicate<TopicPartition> hasMoreInKafka) {
     var taken = new ArrayList<ConsumerRecord<byte[], byte[]>>();
     var heads =
         new PriorityQueue<Deque<ConsumerRecord<byte[], byte[]>>>(

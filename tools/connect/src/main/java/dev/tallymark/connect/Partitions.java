@@ -267,14 +267,15 @@ final class Partitions {
     consumer.pause(waiting);
     ConsumerRecords<byte[], byte[]> fetched = fetch();
     var byTopic = new HashMap<String, Iterable<ConsumerRecord<byte[], byte[]>>>();
+    List<TopicPartition> merged = known.stream().filter(it -> feeds.has(it.topic())).toList();
+    merged.forEach(partition -> merge.add(partition, fetched.records(partition)));
+    var taken = merge.take(merged, trails::endsNow, consumer::position);
     for (String topic : streams.keySet()) {
-      if (feeds.has(topic)) {
-        List<TopicPartition> own = known.stream().filter(it -> it.topic().equals(topic)).toList();
-        own.forEach(partition -> merge.add(partition, fetched.records(partition)));
-        byTopic.put(topic, merge.take(own, trails::endsNow, consumer::position));
-      } else {
-        byTopic.put(topic, fetched.records(topic));
-      }
+      byTopic.put(
+          topic,
+          feeds.has(topic)
+              ? taken.stream().filter(record -> record.topic().equals(topic)).toList()
+              : fetched.records(topic));
     }
     return byTopic;
   }
@@ -293,12 +294,12 @@ final class Partitions {
     try {
       // Only a check after the fetch covers it, since a log may be replaced at any moment.
       trails.requireFollow(progress.of(records.partitions()), records);
+      for (var from : compacted.entrySet()) {
+        requireNoGap(records, from.getKey(), from.getValue());
+      }
     } catch (RetriableException e) {
       records.partitions().forEach(this::seekAcknowledged);
       throw e;
-    }
-    for (var from : compacted.entrySet()) {
-      requireNoGap(records, from.getKey(), from.getValue());
     }
     return records;
   }

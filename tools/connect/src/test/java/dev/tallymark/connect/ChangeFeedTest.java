@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.NetworkException;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.AfterEach;
@@ -124,6 +125,29 @@ class ChangeFeedTest {
     assertThat(merge.take(both, _ -> ends, _ -> 3))
         .extracting(ConsumerRecord::timestamp)
         .containsExactly(20L, 30L, 5L, 40L);
+  }
+
+  @Test
+  void aCallThatFailsForOneTopicLosesNoRecordOfAnother() {
+    var merge = new PartitionMerge();
+    var other = new TopicPartition("u", 0);
+    List<TopicPartition> all = List.of(PARTITION, other, new TopicPartition("u", 1));
+    merge.add(PARTITION, List.of(writtenAt(0, 10)));
+    merge.add(other, List.of(new ConsumerRecord<>("u", 0, 0, null, null)));
+
+    assertThatThrownBy(
+            () ->
+                merge.take(
+                    all,
+                    _ -> {
+                      throw new NetworkException("the connection was reset");
+                    },
+                    _ -> 1))
+        .isInstanceOf(NetworkException.class);
+
+    assertThat(merge.take(all, _ -> Map.of(other, 1L, all.getLast(), 1L), _ -> 1))
+        .extracting(ConsumerRecord::topic)
+        .containsExactlyInAnyOrder("t", "u");
   }
 
   private static ConsumerRecord<byte[], byte[]> writtenAt(int partition, long timestamp) {
