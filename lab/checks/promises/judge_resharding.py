@@ -5,9 +5,11 @@ from model import SHAPES
 
 
 class ReshardingJudge(Judge):
-    def reads_expired_history(self, name: str) -> bool:
+    def reads_expired_history(self, name: str, moment: int) -> bool:
         program = self.history.programs.get(name)
-        return bool(self.history.setting["retain"] and program and SHAPES[program.shape].look_back is None)
+        if not program or SHAPES[program.shape].look_back is not None:
+            return False
+        return any(self.may_expire(fact.depot, fact.at, moment) for fact in sorted(self.history.stored["scan"], key=lambda fact: fact.at)[:1])
 
     def run(self) -> None:
         states, last = [call for call in self.of["resharding"] if call["status"] == 200], self.of["resharded"][0]
@@ -16,7 +18,7 @@ class ReshardingJudge(Judge):
             where = (self.at(call), call["node"], call["asked"], call["status"], call["reply"])
             named = call["reply"].get("programs", []) if call["status"] == 409 else []
             is_moot = call["status"] == 412 or call["status"] == 409 and not call["asked"] and not named
-            could_not_end = named and all(map(self.reads_expired_history, named))
+            could_not_end = named and all(self.reads_expired_history(name, call["t"]) for name in named)
             self.expect(call["status"] in (200, 202) or is_moot or could_not_end, "F5 G7", "a resharding or its cancelling was refused", *where)
             if call["status"] in (200, 202):
                 before = [state["reply"] for state in states if state["t"] <= call["sent"]][-1]
@@ -29,7 +31,7 @@ class ReshardingJudge(Judge):
             for run in (run for run in state["reply"]["left"] if run["step"] == "blocked"):
                 has_no_quota = " 0 steps" in run.get("detail", "") or "cap" in run.get("detail", "")
                 was_stopped = has_no_quota and any(call["program"] == run["program"] and call["sent"] < state["t"] for call in self.of["suspend"])
-                self.expect(self.reads_expired_history(run["program"]) or was_stopped, "G7",
+                self.expect(self.reads_expired_history(run["program"], state["t"]) or was_stopped, "G7",
                             "a program cannot move although its look-back is stored", self.at(state), run)
         if self.expect(last["state"]["from"] is None, "H3 G7", "a resharding did not end", self.at(last), last["state"]):
             self.expect(last["listed"] == last["state"]["shards"] and last["again"] == 0, "G7",
