@@ -4,7 +4,7 @@ import itertools
 import json
 import time
 
-import clients
+import subscription
 import traffic
 from fleet import now, until
 from model import LATENESS_MS
@@ -98,7 +98,7 @@ class LateFacts:
                 link.request("GET", f"/v1/programs/{name}/answers", None, {**self.fleet.authorization(), **({"Last-Event-ID": cursor} if cursor else {})})
                 wire, reply = link.sock, link.getresponse()
                 status = reply.status
-                for event, moved, data in clients.events(reply, wire, time.time() + rng.uniform(1, 6)) if status == 200 else ():
+                for event, moved, data in subscription.events(reply, wire, time.time() + rng.uniform(1, 6)) if status == 200 else ():
                     seen.append([event, now(), data])
                     cursor = moved or cursor
                     if event == "progress":

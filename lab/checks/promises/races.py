@@ -10,7 +10,7 @@ import random
 import socket
 import time
 
-import clients
+import subscription
 from fleet import now, until
 
 WINDOW_MS = 500
@@ -77,7 +77,7 @@ class Races:
                 wire, reply = link.sock, link.getresponse()
                 status = reply.status
                 time.sleep(rng.uniform(0, dawdle))
-                for event, moved, data in clients.events(reply, wire, time.time() + rng.uniform(0.3, 4)) if status == 200 else ():
+                for event, moved, data in subscription.events(reply, wire, time.time() + rng.uniform(0.3, 4)) if status == 200 else ():
                     seen.append([event, now(), data])
                     cursor = moved or cursor
                     if event == "progress":
