@@ -71,7 +71,10 @@ class News:
 def serve(pipe: Connection, record: Record) -> None:
     tls = functools.lru_cache(trusting)
     while True:
-        subscription, authority = pipe.recv()
+        try:
+            subscription, authority = pipe.recv()
+        except EOFError:
+            return
         news = News(pipe)
         read(subscription, tls(authority) if authority else None, record, news.take)
         record.file.flush()

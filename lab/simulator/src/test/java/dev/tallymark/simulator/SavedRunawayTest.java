@@ -4,11 +4,13 @@ import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallymark.engine.Values;
+import dev.tallymark.node.Topic;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Quotas;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -161,6 +163,38 @@ class SavedRunawayTest {
       assertThat(fleet.tally("t0").disk().scratchBytes()).isZero();
     }
     assertThat(isStopped(fleet, runaway)).isTrue();
+  }
+
+  /** The twin with less memory suspends it long before the other. A copy would revive it there. */
+  @Test
+  void aTwinDoesNotCopyTheOtherToGetItBack() {
+    var fleet =
+        new ScriptedFleet(1, 2, 1, Quotas.DEFAULT, node -> (node.equals("t0") ? 16L : 256L) << 20);
+    Deployment runaway = start(fleet, TICKS, 500);
+    var pieces = new AtomicInteger();
+    int secondsAlone = 0;
+    for (int seconds = 1; seconds < 500 && !hasStopped(fleet, runaway, "t1"); seconds++) {
+      if (hasStopped(fleet, runaway, "t0") && secondsAlone++ == 0) {
+        fleet
+            .world
+            .network()
+            .lose(
+                one ->
+                    one.topic() == Topic.COPY
+                        && Moves.isPiece(one)
+                        && pieces.incrementAndGet() < 0);
+      }
+      fleet.close(48 * HOUR + seconds, "d000");
+      fleet.world.run(1_000);
+    }
+
+    assertThat(pieces).hasValue(0);
+    assertThat(secondsAlone).as("a twin that is alone waits 10 s").isGreaterThan(15);
+    assertThat(hasStopped(fleet, runaway, "t1")).isTrue();
+  }
+
+  private static boolean hasStopped(ScriptedFleet fleet, Deployment program, String node) {
+    return usageOf(fleet, program).stops().stream().anyMatch(stop -> stop.node().equals(node));
   }
 
   private static Deployment start(ScriptedFleet fleet, String source, long turnMillis) {

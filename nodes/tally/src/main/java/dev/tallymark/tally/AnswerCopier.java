@@ -112,7 +112,8 @@ final class AnswerCopier {
                   AnswerSummary.of(answers),
                   false,
                   false,
-                  false)
+                  false,
+                  List.of())
               .send(host, from, place);
       case Note.Offer offer -> {
         if (search.heard(from, offer)) {

@@ -34,6 +34,12 @@ final class TwinRepair {
   /** Mostly the other twin suspends the program too, and within this time. */
   private static final long FIRST_WAIT_MILLIS = 10_000;
 
+  /**
+   * A program that strains at the other twin may be on its way to a suspension there, and a copy
+   * would only revive it here. Mostly it has got there within this time.
+   */
+  private static final long RUNAWAY_MILLIS = 600_000;
+
   /** The program may well be suspended again, so each wait is twice the last, up to this. */
   private static final long LONGEST_WAIT_MILLIS = 3_600_000;
 
@@ -114,11 +120,13 @@ final class TwinRepair {
     if (!search.heard(from, offer) || fetch != null) {
       return;
     }
+    boolean hasWaitedOut = now() - wantedSince >= RUNAWAY_MILLIS;
     runElsewhere =
         offer.summary().length == 0
             ? List.of()
             : wanted.stream()
                 .filter(Holdings.decode(offer.summary()).programs()::contains)
+                .filter(program -> hasWaitedOut || !offer.straining().contains(program))
                 .toList();
     if (offer.good() && (!runElsewhere.isEmpty() || (offer.servesAll() && hasRefusedForLong()))) {
       if (runElsewhere.isEmpty()) {

@@ -244,7 +244,8 @@ final class TwinSlot {
         running != null && running.goingBack != null && running.goingBack.isClaimed(),
         running != null
             && !running.twin.lacks().any()
-            && host.clock().steadyMillis() - running.startedAt >= REFUSAL_MILLIS);
+            && host.clock().steadyMillis() - running.startedAt >= REFUSAL_MILLIS,
+        running == null ? List.of() : running.twin.straining());
   }
 
   /** The twin has met a damaged file in the middle of its work, so it must do no more. */

@@ -22,6 +22,7 @@ public sealed interface Note {
    * @param goesBack whether that twin claims the turn to go back to a kept checkpoint
    * @param lacksNothing whether it has run for a while and no sender refuses it, though some may be
    *     silent
+   * @param straining the programs that may be running away at that twin
    */
   record Offer(
       long name,
@@ -30,7 +31,8 @@ public sealed interface Note {
       byte[] summary,
       boolean servesAll,
       boolean goesBack,
-      boolean lacksNothing)
+      boolean lacksNothing,
+      List<Long> straining)
       implements Note {}
 
   /** In place of an offer: what it has cannot be copied now, but may be the last copy. */
@@ -76,7 +78,8 @@ public sealed interface Note {
               byte[] summary,
               boolean servesAll,
               boolean goesBack,
-              boolean lacksNothing) ->
+              boolean lacksNothing,
+              List<Long> straining) ->
           out.octet(1)
               .fixed(name)
               .natural(version)
@@ -84,7 +87,8 @@ public sealed interface Note {
               .bytes(summary)
               .flag(servesAll)
               .flag(goesBack)
-              .flag(lacksNothing);
+              .flag(lacksNothing)
+              .list(straining, (program, o) -> o.natural(program));
       case Pull(long name, byte[] cursor) -> out.octet(2).fixed(name).bytes(cursor);
       case Piece(long name, byte[] body, byte[] next) ->
           out.octet(3).fixed(name).bytes(body).bytes(next);
@@ -107,7 +111,14 @@ public sealed interface Note {
       case 0 -> new Ask(in.fixed());
       case 1 ->
           new Offer(
-              in.fixed(), in.natural(), in.flag(), in.bytes(), in.flag(), in.flag(), in.flag());
+              in.fixed(),
+              in.natural(),
+              in.flag(),
+              in.bytes(),
+              in.flag(),
+              in.flag(),
+              in.flag(),
+              in.list(In::natural));
       case 2 -> new Pull(in.fixed(), in.bytes());
       case 3 -> new Piece(in.fixed(), in.bytes(), in.bytes());
       case 4 -> new Withdrawn(in.fixed());
