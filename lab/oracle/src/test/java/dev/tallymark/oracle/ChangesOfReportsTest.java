@@ -21,6 +21,11 @@ class ChangesOfReportsTest {
   }
 
   @Test
+  void andIfARangeOfTimesJoinsItsTotals() {
+    ChangeChecker.run(10, seed -> Optional.of(ReportChanges.withJoinedTotals(seed)), "changes");
+  }
+
+  @Test
   void alsoIfTheLatenessHasShrunkSince() {
     ChangeChecker.rowsOf(ReportChanges.withNoKey(55));
   }

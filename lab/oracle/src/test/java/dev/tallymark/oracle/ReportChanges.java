@@ -197,6 +197,51 @@ final class ReportChanges {
               "o(p, n) :- %s, patience(d, h), n = max g : { scan{parcel: p, at: u, grams: g},"
                   + " t < u, u <= t + h * 1h }."));
 
+  private static final String DAYS =
+      ".decl day(d: symbol, w: time, z: symbol, n: number) day(d, w, z, n) :- %s, n = sum g : %s. ";
+  private static final String GRAMS_OF_THE_DAY = IN_THE_DAY.replace("at: u", "at: u, grams: g");
+  private static final Reading TWO_LABELS = new Reading(row -> row.subList(0, 3), true);
+
+  /** The rest of the row leaves open which total one of these shows. */
+  private static final List<Shape> JOINED =
+      Stream.of(LOCAL_DAY, OF_A_SCAN)
+          .map(days -> DAYS.formatted(days, GRAMS_OF_THE_DAY))
+          .flatMap(
+              days ->
+                  Stream.of(
+                      new Shape(
+                          "a day beside the one before",
+                          "symbol symbol number number",
+                          ONE_TOTAL,
+                          days
+                              + "o(d, $L, n, m) :- day(d, w, z, n), day(d, v, z, m), w - 26h < v, v < w."),
+                      new Shape(
+                          "a day's start beside the day before",
+                          "symbol time number number",
+                          new Reading(NEAREST_MIDNIGHT, true),
+                          days
+                              + "o(d, w, n, m) :- day(d, w, z, n), day(d, v, z, m), w - 26h < v, v < w."),
+                      new Shape(
+                          "a day's growth",
+                          "symbol symbol number",
+                          ONE_TOTAL,
+                          days
+                              + "o(d, $L, n - m) :- day(d, w, z, n), day(d, v, z, m), w - 26h < v, v < w."),
+                      new Shape(
+                          "a day beside the one after",
+                          "symbol symbol number number",
+                          ONE_TOTAL,
+                          days
+                              + "o(d, $L, n, m) :- day(d, w, z, n), day(d, v, z, m), w < v, v < w + 26h."),
+                      new Shape(
+                          "a day beside each of the next two",
+                          "symbol symbol symbol number number",
+                          TWO_LABELS,
+                          days
+                              + "o(d, $L, format_time(v, \"%a\", z), n, m) :- day(d, w, z, n),"
+                              + " day(d, v, z, m), w < v, v < w + 50h.")))
+          .toList();
+
   /** Rows of these share columns, and are no answers to one question. */
   private static final List<Shape> LOOKALIKES =
       List.of(
@@ -287,6 +332,11 @@ final class ReportChanges {
     return changes.chain(changes::changed);
   }
 
+  static ChangeChain withJoinedTotals(long seed) {
+    var changes = new ReportChanges(seed, JOINED);
+    return changes.chain(changes::changed);
+  }
+
   /** Each change adds an output, or gives a zone to a depot that has no part in any row. */
   static ChangeChain thatAlterNoRule(long seed) {
     var changes = new ReportChanges(seed);
@@ -327,7 +377,7 @@ final class ReportChanges {
   }
 
   private boolean hasNoKey() {
-    return UNKEYED.contains(shape) || ROUNDABOUT.contains(shape);
+    return UNKEYED.contains(shape) || ROUNDABOUT.contains(shape) || JOINED.contains(shape);
   }
 
   private Case changed(Case version) {

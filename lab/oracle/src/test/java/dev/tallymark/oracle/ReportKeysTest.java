@@ -98,6 +98,18 @@ class ReportKeysTest {
   }
 
   @Test
+  void totalsThatARangeJoinsAreNoKeyIfTheyComeAtOnce() {
+    String rules =
+        (".decl day(d: symbol, w: time, z: symbol, n: number) day(d, w, z, n) :- %s."
+                .formatted(LOCAL_DAY))
+            + " o(d, format_time(w, \"%F\", z), n, m) :- day(d, w, z, n), day(d, v, z, m), ";
+    String types = "symbol symbol number number";
+
+    assertThat(keyOf(types, rules + "w - 7d <= v, v < w.")).contains(List.of(0, 1));
+    assertThat(keyOf(types, rules + "w < v, v <= w + 7d.")).contains(List.of(0, 1, 3));
+  }
+
+  @Test
   void aTableMayGiveTheLengthOfAWindow() {
     assertThat(
             keyOf(

@@ -123,7 +123,9 @@ public final class Forerunners {
       for (TotalGroup group : new SameRules(own, own, all).groupsOf(own, output)) {
         if (!group.movers().isEmpty()
             && group.dated(Form.DATE).orElse(null) instanceof TotalGroup.Dated day
-            && (group.showsAMovedDay() || keys.keyOf(output).isEmpty())) {
+            && (group.showsAMovedDay()
+                || keys.keyOf(output).isEmpty()
+                || keys.hasATotalInItsKey(output))) {
           furthest = Math.max(furthest, day.spread());
         }
       }
@@ -157,11 +159,21 @@ public final class Forerunners {
         catchUpOutlastsTotals(output)
             ? !own.lateness().equals(earlier.lateness())
             : isLater(own, earlier);
+    if (altersAKey(output)) {
+      return reportOf(output);
+    }
     if (!mayNeedAGuard(output, byLateness)) {
       return Optional.empty();
     }
     return reportOf(output)
         .filter(report -> byLateness || movesAWindow(output, Optional.of(report)));
+  }
+
+  /** The log cannot withhold a row that catches up with another total in its key. */
+  private boolean altersAKey(String output) {
+    return both.groupsOf(both.next(), output).stream()
+            .anyMatch(group -> group.foldsAnyOf(both.changed()))
+        && keys.hasATotalInItsKey(output);
   }
 
   private Optional<Report> reportOf(String output) {
@@ -191,6 +203,7 @@ public final class Forerunners {
     Optional<ReportKeys.Key> key = keys.keyOf(output);
     return key.isEmpty()
         || !key.equals(oldKeys.keyOf(output))
+        || keys.hasATotalInItsKey(output)
         || after.stream().anyMatch(TotalGroup::showsAMovedDay);
   }
 

@@ -93,6 +93,7 @@ final class OldOutput {
     }
     // It shows its window by a label. The log withholds each total that has come.
     if (isReport
+        && shownAggregates.isEmpty()
         && shownNames.stream().noneMatch(this::isLabelOfTicks)
         && firstFact() != Time.NEVER) {
       return Math.max(times.requestedStart(), firstFact() - 1);

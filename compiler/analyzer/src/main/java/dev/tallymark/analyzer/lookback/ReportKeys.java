@@ -1,5 +1,6 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.bound.Linear;
 import dev.tallymark.analyzer.ir.Literals;
 import dev.tallymark.analyzer.ir.Variables;
@@ -17,6 +18,7 @@ import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -89,6 +92,12 @@ public final class ReportKeys {
                         version, context.tables(), new HashMap<>(), true, Optional.empty())));
   }
 
+  /** Whether some output may show an aggregate of facts. */
+  public static boolean mayHaveAny(Analysis analysis) {
+    var version = new Derivations(analysis.withBoundsAwaited().orElse(analysis));
+    return version.program().outputs().stream().anyMatch(one -> mayBeAReport(version, one));
+  }
+
   /** For each output that is a report, its key. */
   public SortedMap<String, Key> all() {
     var keys = new TreeMap<String, Key>();
@@ -121,6 +130,7 @@ public final class ReportKeys {
             version, context.tables(), new HashMap<>(), false, Optional.of(form));
     return new ReportKeys(ofGroups)
         .columnsOfKey(ways)
+        .filter(key -> !holdsATotal(ways, key))
         .map(key -> List.copyOf(without(columnsOf(ways.getFirst()), Set.copyOf(key))));
   }
 
@@ -131,8 +141,28 @@ public final class ReportKeys {
     return totals;
   }
 
+  /** Whether it has a key that a change can alter, since that has an aggregate in it. */
+  boolean hasATotalInItsKey(String output) {
+    return of(output).filter(key -> holdsATotal(waysOf(output), key)).isPresent();
+  }
+
+  private boolean holdsATotal(List<Way> ways, List<Integer> key) {
+    return !Collections.disjoint(key, inAll(ways, this::aggregatesOf));
+  }
+
+  /** An aggregate is part of a key only if the rows that it tells apart can come apart. */
   private Optional<List<Integer>> columnsOfKey(List<Way> ways) {
-    List<Set<Integer>> ofEach = ways.stream().map(this::totalsOf).toList();
+    return columnsOfKey(ways, inAll(ways, this::totalsOf), false)
+        .map(
+            key ->
+                holdsATotal(ways, key)
+                    ? columnsOfKey(ways, inAll(ways, this::anyTotalsOf), true).orElse(key)
+                    : key);
+  }
+
+  /** The columns that each way has as a total or as a constant, and some as a total. */
+  private static Set<Integer> inAll(List<Way> ways, Function<Way, Set<Integer>> totalsOf) {
+    List<Set<Integer>> ofEach = ways.stream().map(totalsOf).toList();
     var totals = new TreeSet<Integer>();
     ofEach.forEach(totals::addAll);
     for (int i = 0; i < ways.size(); i++) {
@@ -140,12 +170,20 @@ public final class ReportKeys {
       plain.removeAll(constantsOf(ways.get(i)));
       totals.removeAll(plain);
     }
+    return totals;
+  }
+
+  private Optional<List<Integer>> columnsOfKey(
+      List<Way> ways, Set<Integer> totals, boolean mayHaveManyRows) {
     if (totals.isEmpty()) {
       return Optional.empty();
     }
     var reports = new ArrayList<Report>();
     for (Way way : ways) {
-      if (!(reportOf(way, totals).orElse(null) instanceof Report report)
+      Optional<Report> found =
+          reportOf(way, totals)
+              .or(() -> mayHaveManyRows ? atOneDeadline(way, totals) : Optional.empty());
+      if (!(found.orElse(null) instanceof Report report)
           || !reports.stream().allMatch(other -> canShareKeys(report, other))) {
         return Optional.empty();
       }
@@ -202,15 +240,17 @@ public final class ReportKeys {
 
   /** There are none unless the output may be a report. */
   static List<Way> waysOf(Derivations version, String output) {
+    return mayBeAReport(version, output) ? version.fewWaysOf(output, MOST_WAYS) : List.of();
+  }
+
+  private static boolean mayBeAReport(Derivations version, String output) {
     Needs needs = version.needs();
-    boolean mayBeAReport =
-        !needs.timeless(output)
-            && !StateOutput.is(version.program().relation(output))
-            && needs.dependencies().beneath(List.of(output), needs::timeless).stream()
-                .flatMap(name -> needs.dependencies().rules(name).stream())
-                .flatMap(rule -> rule.body().stream())
-                .anyMatch(one -> one instanceof Literal.Aggregate && !needs.timeless(one));
-    return mayBeAReport ? version.fewWaysOf(output, MOST_WAYS) : List.of();
+    return !needs.timeless(output)
+        && !StateOutput.is(version.program().relation(output))
+        && needs.dependencies().beneath(List.of(output), needs::timeless).stream()
+            .flatMap(name -> needs.dependencies().rules(name).stream())
+            .flatMap(rule -> rule.body().stream())
+            .anyMatch(one -> one instanceof Literal.Aggregate && !needs.timeless(one));
   }
 
   private List<Literal.Aggregate> foldsIn(List<Literal> body) {
@@ -328,6 +368,12 @@ public final class ReportKeys {
         .map(question -> new Report(way, totals, fixed, question));
   }
 
+  /** Empty unless all the way's rows of a key are final at one time, as a histogram's are. */
+  private Optional<Report> atOneDeadline(Way way, Set<Integer> totals) {
+    return Optional.of(new Report(way, totals, fixedBy(way, without(columnsOf(way), totals)), way))
+        .filter(report -> deadlineOf(report).isPresent());
+  }
+
   private boolean canShareKeys(Report one, Report other) {
     return one.question.equals(other.question)
         || shareNoKey(one, other)
@@ -396,17 +442,34 @@ public final class ReportKeys {
                                     low -> low.equals(high) || needs.proves(body, low, high))));
   }
 
-  /** A time is not after the end of the period whose start it is rounded to. */
-  private static List<Literal> withEndsOfPeriods(List<Literal> body) {
+  /**
+   * A time is not after the end of the period whose start it is rounded to. A period that starts no
+   * later than another ends no later.
+   */
+  private List<Literal> withEndsOfPeriods(List<Literal> body) {
     var more = new ArrayList<>(body);
+    var periods = new LinkedHashMap<Variable, CalendarCall>();
     for (Literal literal : body) {
       if (literal instanceof Literal.Comparison(var operator, Variable start, var right, _)
           && operator == Literal.Operator.EQUAL
           && CalendarCall.of(right).orElse(null) instanceof CalendarCall edge
           && edge.functor() == Functor.START_OF) {
         more.add(Literals.compare(Literal.Operator.LESS_OR_EQUAL, edge.time(), edge.endOf(start)));
+        periods.put(start, edge);
       }
     }
+    periods.forEach(
+        (start, edge) ->
+            periods.forEach(
+                (later, other) -> {
+                  if (!start.equals(later)
+                      && edge.endOf(later).equals(other.endOf(later))
+                      && needs.proves(body, start, later)) {
+                    more.add(
+                        Literals.compare(
+                            Literal.Operator.LESS_OR_EQUAL, edge.endOf(start), edge.endOf(later)));
+                  }
+                }));
     return more;
   }
 

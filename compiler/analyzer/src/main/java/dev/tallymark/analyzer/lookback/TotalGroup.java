@@ -196,6 +196,7 @@ public final class TotalGroup {
     dated(form).map(Dated::date).filter(date -> !row.contains(date)).ifPresent(row::add);
     if (form != Form.DATE) {
       row.addAll(hidden());
+      datesOfTotals().filter(date -> !row.contains(date)).forEach(row::add);
     }
     if (form == Form.BY_START && dated(form).isEmpty()) {
       folds().forEach(fold -> row.addAll(startsOf(fold)));
@@ -245,6 +246,20 @@ public final class TotalGroup {
         .flatMap(term -> movedEdgeOf(term).stream())
         .findFirst()
         .or(() -> form == Form.DATE ? label() : Optional.empty());
+  }
+
+  /** A row may join the totals of several days. */
+  private Stream<Term> datesOfTotals() {
+    return folds().stream()
+        .flatMap(fold -> fold.outer().stream())
+        .flatMap(time -> movedEdgeOf(time).stream())
+        .filter(day -> !dated(Form.HIDDEN).equals(Optional.of(day)))
+        .map(Dated::date);
+  }
+
+  /** Whether one of its aggregates may count other members. */
+  boolean foldsAnyOf(Set<String> changed) {
+    return folds().stream().anyMatch(fold -> reads(fold, changed));
   }
 
   private Set<Variable> hidden() {
