@@ -12,7 +12,7 @@
 
 Only the last was built.
 
-**How.** A run's scope lists its `Forerunner`s: up to four earlier versions with the same rules, each with its tables, its lateness and the times between which it gave rows. `GivenTotals` writes a relation of the groups that each gave, and a negation of it into each way of the output. So the plan follows from the source and the start point, and a resume, a resharding, a question and a trial all get the same guard.
+**How.** A run's scope lists its `Forerunner`s: up to twelve earlier versions ([at first four](bugs/guards-ran-out-after-four-tables.md)) with the same rules, each with its tables, its lateness and the times between which it gave rows. `GivenTotals` writes a relation of the groups that each gave, and a negation of it into each way of the output. So the plan follows from the source and the start point, and a resume, a resharding, a question and a trial all get the same guard.
 
 `TotalGroup` says what a group is: the row, and what its aggregates take from outside, less the values that the changed tables feed into a wait. A day's edge counts as its date. `ReportKeys` must then prove that longer row a key in both versions, or there is no guard.
 

@@ -14,6 +14,12 @@ To plan only the catch-up again would not do, since the guard against a second t
 
 **Cost.** Such a program gets two more versions, and works through its look-back once.
 
-**What is left.** If the change's time passed while the fleet was down, its old catch-up can run before the new versions are made.
+**What is left.** If the change's time passed while the fleet was down, its old catch-up can run before the new versions are made. That is no race: a node that has restarted agrees to a change only once the program has given again all that the depots' closes allow (`EarlierFaultsTest.alsoIfItsTimePasses…`, a known bug). Three cures were worked through against the code, and none was built:
 
-The same test found that W60 comes back for answers which 9e5374a43 had erased, within one look-back of the upgrade. **That is open, and no fix was built.** Those rows are gone, so the only cure is to refuse such a change. That needs each log to store how far an earlier build had erased, and to pass that on with its copies.
+| cure | why not |
+| --- | --- |
+| Hold the scheduled runs' answers as a fence does | A lane that holds answers cannot save its places, and a program that holds some never counts as drained. So the change that would end the hold waits for the hold |
+| Park them at the gate | The restarted node must then go by a bound, as for a suspended program. The new version begins at that bound, and so passes over any second scheduled change. The parked rows and a state's backdated changes would also need a rule that discards them |
+| Refuse to run those plans, as for a short sum | A program whose new version cannot be had, as when it waits for `due` on expired facts, would be suspended although its answers are right |
+
+The same test found that W60 came back for [answers which 9e5374a43 had erased](answers-that-the-release-had-erased-came-again.md).

@@ -42,4 +42,14 @@ The clients also gave the call only the 10 s of an ordinary one, although it now
 
 **Tests.** Five cases in `SchemaGrowthTest` and one in `QuestionsOfAddedStreamsTest`, each with a mutant. The long check `depot-model` had failed since the first fix, because its model still counted such facts once. It now counts every fact.
 
-**What is left.** A program that came just before the addition has its new version a moment after it, and before the reply. A total that becomes final in between can be short. No test shows it.
+## The last gap
+
+A program that came just before the addition had its new version a moment after it, so a total that became final in between could be short. The author of the second fix saw that by reading.
+
+**Fix.** The catalog now refuses an addition that has overlooked a program whose text may count rows, as it does a table. The second look after the addition is gone. We had turned that down for fear that an addition would seldom pass. So the survey runs once more just before the proposal, on the newcomers alone, and only one that needs a version has the planning begin again.
+
+That fear was right all the same. The finder's script deploys a sum every few tenths of a second, and the addition got 503 for half a minute. So an addition that has been overtaken once puts a fence with no programs into the catalog (`DeployPause`), and such deploys give way until it is over.
+
+**Test.** `SchemaGrowthTest.itHasItsVersionFromTheVeryMomentOfTheAddition` stops the world at the change of the catalog that brings the column. Three mutants.
+
+**Cost.** While an addition that has been overtaken is under way, the deploy of a text that may count gets 503, and clients try again.

@@ -25,6 +25,5 @@ The review's other lead, that the guard's bounds could lose a total, did not hol
 
 **Cost.** Each table analyzes each reader with an aggregate once more. A report by local day with no key asks for about 150 hours of facts, where it asked for 49. We first asked for 75, and an independent test had a table refused under that retention. The guarded catch-up reads 125. A table that only drops finished rows no longer makes a guard. None of this was timed.
 
-**What is left.** The check is not whole. An independent test joined a day's total with the day before's by a range, and a table gave three finished days a second row. No key is proved there, so the catch-up of a labelled report gives its whole look-back, and neither the guard nor the refusal stops it. That cause is from reading, and no fix was tried (`TablesThatMoveTotalsTest.aDayBesideTheDayBefore…`, a known bug).
-
-A run has at most four guards, from its last eight versions (`TablesThatMoveTotalsTest.andOneWhoseWindowFiveTablesPutOff`, a known bug). Each guard is a copy of the rules, and to refuse the fifth would refuse every daily table of a report that reads all history. A resume that lacks the guard's facts goes without it. The guard of a parcel's minimum under a lateness took over a minute to plan in the checker, which has no budget. A fleet would give up and refuse.
+**What was left,** and mended later: [totals that a range joins](a-key-held-a-total.md), and [the fifth table in one window](guards-ran-out-after-four-tables.md).
+The guard of a parcel's minimum under a lateness took over a minute to plan in the checker, which has no budget. A fleet would give up and refuse.

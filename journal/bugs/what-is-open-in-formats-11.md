@@ -13,7 +13,6 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | N41 | Answers wait for depots or streams that they do not need | `CrowdedPaceTest.andSoItDoesWithNoRoomAtAll` and three in `NeedlessWaitsTest`, which were there already |
 | new | [Live programs lag while thousands backfill](live-programs-lag-beside-a-mass-backfill.md) | `CutsBesideBackfillsTest` |
 | new | After an office has begun anew, [a few of its readers](readers-stayed-suspended-after-a-lost-office.md) stay suspended | `LostOfficeTest.andThatReaderGoesOnToo` |
-| new | [Answers that 9e5374a43 had erased](a-change-from-before-the-upgrade-kept-its-old-catch-up.md) come again at the first change | none |
 | new | A retired depot's row is stamped with its distant deadline, and no version may begin before that | `ChangesAfterADepotEndsTest.aRetiredDepotsDistantDeadline…` |
 
 The fixes of W58, W66 and W67 left these. Their author listed them, the last two from reading alone.

@@ -44,7 +44,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Plans a change of a program's rules or tables at a time T. That takes three runs.
@@ -65,7 +67,13 @@ public final class Changes {
   private static final int MOST_EARLIER_TEXTS = 4;
 
   /** Each is evaluated beside the run, for the groups that are open when that begins. */
-  private static final int MOST_FORERUNNERS = 4;
+  private static final int MOST_FORERUNNERS = 12;
+
+  /** A run gets so many if more are too costly to plan. */
+  private static final int FEW_FORERUNNERS = 4;
+
+  private static final int RECENT_VERSIONS = 8;
+  private static final long STEPS_FOR_MANY_GUARDS = 2 * CompileBudget.STEPS;
 
   /** The code of the warning that names the rows which a table lists too late. */
   public static final String LISTED_TOO_LATE = "listed-too-late";
@@ -148,41 +156,79 @@ public final class Changes {
   }
 
   /**
-   * Those earlier versions that may have given a group its total while this one has it open at a
-   * time. There are none if it could not be planned with them.
+   * The earlier versions that a run guards against.
+   *
+   * @param areTooFew whether there are more within its look-back than could be planned
+   */
+  public record Guards(List<Forerunner> planned, boolean areTooFew) {
+    public static final Guards NONE = new Guards(List.of(), false);
+  }
+
+  /**
+   * Finds those earlier versions that may have given a group its total while this one has it open
+   * at a time. There are none if it could not be planned with them.
    *
    * @param earlier newest first
+   * @param guarded the times at which those ended that the program guards against so far
    */
-  public static List<Forerunner> forerunners(
+  public static Guards forerunners(
       VersionRules next,
       long at,
       List<VersionRules.Ended> earlier,
+      Set<Long> guarded,
       TableReader tables,
       Layout layout) {
     var found = new ArrayList<Forerunner>();
-    for (VersionRules.Ended old : earlier) {
-      if (found.size() < MOST_FORERUNNERS
+    long first = Time.NEVER;
+    for (int i = 0; i < earlier.size() && found.size() <= MOST_FORERUNNERS; i++) {
+      VersionRules.Ended old = earlier.get(i);
+      // If no recent version has other windows, only one that is guarded against already can.
+      boolean mayMatter =
+          i < RECENT_VERSIONS
+              || !found.isEmpty()
+              || guarded.stream().anyMatch(end -> old.from() < end && end <= old.until());
+      if (mayMatter
+          && first <= old.until()
           && Forerunners.of(old, next, tables, layout.awaitsBounds()).orElse(null)
               instanceof Forerunner one) {
-        if (old.until() < firstFactOfChange(next, at, tables)) {
-          break;
+        first = found.isEmpty() ? firstFactOfChange(next, at, tables) : first;
+        if (first <= old.until()) {
+          found.add(one);
         }
-        found.add(one);
       }
     }
+    List<Forerunner> planned =
+        IntStream.of(MOST_FORERUNNERS, FEW_FORERUNNERS)
+            .mapToObj(most -> found.stream().limit(most).toList())
+            .distinct()
+            .filter(some -> !some.isEmpty() && canGuardAgainst(some, next, at, layout))
+            .findFirst()
+            .orElse(List.of());
+    return new Guards(
+        planned,
+        found.size() > Math.max(planned.size(), FEW_FORERUNNERS)
+            && first > -LookBack.LAST_CLOCK / 2);
+  }
+
+  private static boolean canGuardAgainst(
+      List<Forerunner> earlier, VersionRules next, long at, Layout layout) {
     var run =
         new StartPoint(
             at,
             OptionalLong.empty(),
-            new RunScope(Time.FOR_EVER, next.tables(), List.of()).after(found));
-    return !found.isEmpty()
-            && Compiler.analyze(next.rules(), layout, run)
+            new RunScope(Time.FOR_EVER, next.tables(), List.of()).after(earlier));
+    BooleanSupplier canBePlanned =
+        () ->
+            Compiler.analyze(next.rules(), layout, run)
                 .value()
                 .filter(rules -> Forerunners.delayNothing(rules.own(), at))
                 .flatMap(rules -> Compiler.planToStore(rules, layout, run).value())
-                .isPresent()
-        ? List.copyOf(found)
-        : List.of();
+                .isPresent();
+    return earlier.size() <= FEW_FORERUNNERS
+        ? canBePlanned.getAsBoolean()
+        : new CompileBudget(STEPS_FOR_MANY_GUARDS, () -> {})
+            .attempt(canBePlanned::getAsBoolean)
+            .orElse(false);
   }
 
   /** What the version's reports take for their keys, for a change at this time. */

@@ -180,7 +180,7 @@ final class VersionChain {
               : Optional.empty();
       earlier.add(new VersionRules.Ended(old.rules, old.start.start(), until, predecessor));
     }
-    return Changes.forerunners(next, at, earlier, this::answers, layout);
+    return Changes.forerunners(next, at, earlier, Set.of(), this::answers, layout).planned();
   }
 
   /**

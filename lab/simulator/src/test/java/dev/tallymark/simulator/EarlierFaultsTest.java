@@ -96,8 +96,7 @@ class EarlierFaultsTest {
     assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).isEmpty();
   }
 
-  @Test
-  void aChangeThatAnEarlierBuildHasScheduledIsPlannedAgainOnce() {
+  private Deployment scheduleAsAnEarlierBuild() {
     ann.replace(ann.deploy("p", Reviser.hits("arrive")), Reviser.hits("depart"), 9 * HOUR);
     Deployment next = ann.now("p");
     var stored =
@@ -108,6 +107,28 @@ class EarlierFaultsTest {
     fleet.catalog.apply(
         new Change.ResumeProgram(
             next.id(), 1, Optional.of(stored.asOfAnEarlierBuild(fleet.genesis().schema()))));
+    return next;
+  }
+
+  @Test
+  @KnownBug("the version that this build has planned")
+  void alsoIfItsTimePassesWhileTheTallyNodesAreDown() {
+    Deployment next = scheduleAsAnEarlierBuild();
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
+    fleet.scan("depart", "d000", 10 * HOUR, "depart");
+    fleet.close(11 * HOUR, "d000", "d001");
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).start());
+    fleet.world.run(120_000);
+
+    assertThat(fleet.answers("t0", next)).containsExactly(List.of("depart", 10 * HOUR));
+    assertThat(ann.now("p").tenure().version())
+        .as("the version that this build has planned")
+        .isGreaterThan(2);
+  }
+
+  @Test
+  void aChangeThatAnEarlierBuildHasScheduledIsPlannedAgainOnce() {
+    Deployment next = scheduleAsAnEarlierBuild();
     fleet.world.run(120_000);
     List.of(8 * HOUR, 10 * HOUR)
         .forEach(

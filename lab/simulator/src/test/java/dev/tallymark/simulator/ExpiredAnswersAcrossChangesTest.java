@@ -3,9 +3,11 @@ package dev.tallymark.simulator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.node.Space;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.seal.Out;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
 import java.util.OptionalLong;
@@ -44,6 +46,35 @@ class ExpiredAnswersAcrossChangesTest {
 
     assertThat(fleet.nodes.answers("t0", next)).isEmpty();
     assertThat(fleet.nodes.answers("t1", next)).isEmpty();
+  }
+
+  @Test
+  void aChangeWaitsUntilItCannotMeetThoseThatAnEarlierBuildHasErased() {
+    expireAnAnswer();
+    for (String node : List.of("t0", "t1")) {
+      fleet.nodes.tally(node).crash();
+      storeExpiryAsFormats10Did(node);
+      fleet.nodes.tally(node).start();
+    }
+    fleet.nodes.world.run(30_000);
+    for (String node : List.of("t0", "t1")) {
+      fleet.nodes.wipeAndStart(node);
+      fleet.nodes.world.run(90_000);
+    }
+    var ann = new Reviser(fleet.nodes, "t0");
+    String edited = NEXT.replace("test", "weighed");
+
+    assertThat(ann.replace(next, edited).toString())
+        .contains("erased its answers up to 30000", "`start` of 100000");
+    assertThat(ann.replace(next, edited, 100_000)).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  /** They stored the one time through which answers had expired. */
+  private void storeExpiryAsFormats10Did(String node) {
+    byte[] key = Space.ANSWERS.key().octet(1).fixed(next.origin()).octet(3).toBytes();
+    FakeDisk.Copy disk = fleet.nodes.tally(node).disk().copy();
+    assertThat(disk.items().put(key, new Out().signed(30_000).toBytes())).isNotNull();
+    fleet.nodes.tally(node).restore(disk);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.tallymark.analyzer.plan.LocalWork;
 import dev.tallymark.depot.Depot;
 import dev.tallymark.engine.Values;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.CompiledProgram;
@@ -163,6 +164,41 @@ class SchemaGrowthTest {
     assertThat(reviser.finish(replies)).isInstanceOf(ReplaceOutcome.Done.class);
 
     assertThat(countOfTwoLanes(reviser.now("second"))).containsExactly(List.of(2L));
+  }
+
+  @Test
+  void alsoBesideOthersThatGetVersions() {
+    deploy("first", COUNTED);
+    itHasItsVersionFromTheVeryMomentOfTheAddition();
+  }
+
+  @Test
+  void itHasItsVersionFromTheVeryMomentOfTheAddition() {
+    List<ReplaceOutcome> replies = beginToExtend(true);
+    fleet.catalog.apply(adding("second", COUNTED, StartPoint.BEGINNING, LocalWork.AT_DEPOTS));
+    for (int i = 0; i < 60_000 && fleet.catalog.fleet().schema().revision() == 0; i++) {
+      fleet.world.run(1);
+    }
+
+    assertThat(reviser.now("second").schemaRevision()).isEqualTo(1);
+    assertThat(reviser.finish(replies)).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
+  void sumsThatAreDeployedWithoutAPauseGiveWayToIt() {
+    deploy("first", COUNTED);
+    List<ReplaceOutcome> replies = beginToExtend(true);
+    for (int i = 0; i < 100 && fleet.catalog.fleet().schema().revision() == 0; i++) {
+      if (!AnswerFence.holdsOff(COUNTED, fleet.catalog.fleet())) {
+        fleet.catalog.apply(adding("p" + i, COUNTED, StartPoint.BEGINNING, LocalWork.AT_DEPOTS));
+      }
+      fleet.world.run(20);
+    }
+
+    assertThat(fleet.catalog.fleet().schema().revision()).isEqualTo(1);
+    assertThat(reviser.finish(replies)).isInstanceOf(ReplaceOutcome.Done.class);
+    fleet.world.run(1_000);
+    assertThat(AnswerFence.holdsOff(COUNTED, fleet.catalog.fleet())).isFalse();
   }
 
   @Test

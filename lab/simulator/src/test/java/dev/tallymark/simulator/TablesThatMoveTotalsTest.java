@@ -106,7 +106,6 @@ class TablesThatMoveTotalsTest {
   }
 
   @Test
-  @KnownBug("after five tables")
   void andOneWhoseWindowFiveTablesPutOff() {
     put("span", 5 * HOUR);
     Deployment program = ann.deploy("p", FIRST_HOURS);
@@ -121,8 +120,95 @@ class TablesThatMoveTotalsTest {
   }
 
   @Test
-  @KnownBug("the dates that have rows")
+  void aTableThatWouldTakeMoreGuardsThanARunCanHaveWaitsForTheWindowsToEnd() {
+    put("span", 5 * HOUR);
+    Deployment program = ann.deploy("p", FIRST_HOURS);
+    scans("P", 1, 2, 9);
+    int hour = 10;
+    ReplaceOutcome outcome;
+    do {
+      close(hour);
+      outcome = ann.putTable("span", spans(20 + hour++));
+    } while (outcome instanceof ReplaceOutcome.Done && hour < 30);
+    assertThat(outcome.toString()).contains("too many tables");
+    close(90);
+    put("span", 50 * HOUR);
+    close(150);
+
+    assertThat(fleet.rows(program)).containsExactly(List.of("P", 1L));
+  }
+
+  @Test
+  void aGroupKeepsItsTotalThroughManyChangesThatLeaveItsWindowAlone() {
+    putOffAmongElevenTables(10);
+  }
+
+  @Test
+  void alsoIfThoseComeFirst() {
+    putOffAmongElevenTables(20);
+  }
+
+  private void putOffAmongElevenTables(int atHour) {
+    ann.putTable("order", List.of(List.of("P", 5 * HOUR)));
+    Deployment program =
+        ann.deploy(
+            "p",
+            """
+            .decl o(parcel: symbol, scans: number) .output o
+            o(p, n) :- scan{parcel: p, at: t, status: "new"}, order(p, x), t < x,
+                n = count : { scan{parcel: p, at: u}, t < u, u <= x }.
+            """);
+    scans("P", 1, 2, 9);
+    for (int hour = 10; hour <= 20; hour++) {
+      close(hour);
+      long due = (hour >= atHour ? 30 : 5) * HOUR;
+      assertThat(ann.putTable("order", List.of(List.of("P", due), List.of("Q" + hour, 35 * HOUR))))
+          .isInstanceOf(ReplaceOutcome.Done.class);
+    }
+    close(40);
+
+    assertThat(fleet.rows(program)).containsExactly(List.of("P", 1L));
+  }
+
+  @Test
+  void andThroughManyResumes() {
+    put("span", 5 * HOUR);
+    Deployment program = ann.deploy("p", FIRST_HOURS);
+    scans("P", 1, 2, 9);
+    for (int hour = 10; hour < 24; hour++) {
+      close(hour);
+      assertThat(ann.restart(ann.now("p"))).isInstanceOf(ReplaceOutcome.Done.class);
+    }
+    close(24);
+    put("span", 30 * HOUR);
+    close(40);
+
+    assertThat(fleet.rows(program)).containsExactly(List.of("P", 1L));
+  }
+
+  @Test
   void aDayBesideTheDayBeforeKeepsItsTotal() {
+    assertThat(daysBeside("w - 26h < v, v < w"))
+        .map(row -> row.get(1))
+        .as("the dates that have rows")
+        .doesNotHaveDuplicates()
+        .contains("1970-01-05", "1970-01-06", "1970-01-07", "1970-01-08");
+  }
+
+  @Test
+  void andSoDoesEachPairOfDaysWhereADayHasRowsAtSeveralTimes() {
+    // In UTC the days from 3 January on have 1, 2, 1 and 2 scans. In Dubai, 0, 1, 2, 1 and 3.
+    assertThat(daysBeside("w < v, v < w + 50h"))
+        .filteredOn(row -> List.of("1970-01-04", "1970-01-05").contains(row.get(1)))
+        .map(row -> row.subList(1, 4))
+        .containsExactlyInAnyOrder(
+            List.of("1970-01-04", 2L, 1L),
+            List.of("1970-01-04", 2L, 2L),
+            List.of("1970-01-05", 1L, 2L),
+            List.of("1970-01-05", 2L, 3L));
+  }
+
+  private List<List<Object>> daysBeside(String range) {
     put("zone", "UTC");
     Deployment program =
         ann.deploy(
@@ -131,18 +217,16 @@ class TablesThatMoveTotalsTest {
             .decl daily(depot: symbol, start: time, zone: symbol, scans: number)
             daily(d, w, z, n) :- zone(d, z), tick(1h, w), w = start_of(w, "day", z),
                 n = count : { scan{depot: d, at: u}, w <= u, u <= end_of(w, "day", z) }.
-            .decl o(depot: symbol, day: symbol, scans: number, before: number) .output o
-            o(d, format_time(w, "%F", z), n, m) :- daily(d, w, z, n), daily(d, v, z, m), w - 26h < v, v < w.
-            """);
-    scans("P", 70, 94, 95, 118, 142, 143);
+            .decl o(depot: symbol, day: symbol, scans: number, other: number) .output o
+            o(d, format_time(w, "%F", z), n, m) :- daily(d, w, z, n), daily(d, v, z, m),
+            """
+                + range
+                + ".");
+    scans("P", 70, 94, 95, 118, 142, 143, 150);
     close(146);
-    ann.putTable("zone", List.of(List.of("d000", "Asia/Dubai")));
+    put("zone", "Asia/Dubai");
     close(200);
-
-    assertThat(fleet.rows(program))
-        .map(row -> row.get(1))
-        .as("the dates that have rows")
-        .doesNotHaveDuplicates();
+    return List.copyOf(fleet.rows(program));
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.tallymark.analyzer.privacy.Guesses;
 import dev.tallymark.language.core.LinkedText;
 import dev.tallymark.language.core.Source;
 import dev.tallymark.node.estimate.FleetProfile;
+import dev.tallymark.node.fleet.AnswerFence;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.ClosingClock;
@@ -438,6 +439,9 @@ final class ProgramCalls {
       exchange.remarks().set("guesses", analysis.get("guesses"));
     }
     Session<Tally> session = managing(exchange, supervisor);
+    if (session.ask(it -> AnswerFence.holdsOff(change.source(), it.catalog().current()))) {
+      throw Problem.unavailable("an addition to the schema is under way. Nothing was changed");
+    }
     session.<Replacements.Added>await(
         (machines, done) -> machines.role().add(machines.catalog(), change, done),
         added -> {

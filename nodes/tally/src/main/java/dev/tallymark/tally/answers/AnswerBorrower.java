@@ -191,7 +191,9 @@ public final class AnswerBorrower implements Fetch.Taker {
       skipped.add(origin);
     }
     long expiredThrough = in.signed();
+    long forgottenThrough = in.signed();
     log.ifPresent(it -> it.expireThrough(expiredThrough));
+    log.ifPresent(it -> it.forgetThrough(forgottenThrough));
     return log;
   }
 }

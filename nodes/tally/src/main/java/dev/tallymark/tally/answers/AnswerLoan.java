@@ -200,7 +200,10 @@ public final class AnswerLoan {
 
     /** An answer that expires before its turn is among the tombstones, or below this time. */
     private Out begin(LoanCursor at, AnswerLog log) {
-      return out.octet(at.part().ordinal()).natural(at.origin()).signed(log.expiredThrough());
+      return out.octet(at.part().ordinal())
+          .natural(at.origin())
+          .signed(log.expiredThrough())
+          .signed(log.forgottenThrough());
     }
 
     private LoanCursor logAfter(long origin) {

@@ -143,7 +143,11 @@ final class AnswerLog {
   private Lane lane = Lane.founding(Priority.NORMAL);
 
   private int subscribers;
-  private long expiredThrough;
+  private long expiredThrough = Time.NEVER;
+
+  /** Formats 10 erased the answers up to this time, also those that a change can meet. */
+  private long forgottenThrough = Time.NEVER;
+
   private boolean removed;
   private Function<Need, List<String>> lostSites = _ -> List.of();
   private long lastWriteOffRound;
@@ -190,10 +194,11 @@ final class AnswerLog {
     recounting = writer.alarm(this::recount);
     syncingAhead = writer.alarm(this::syncAhead);
 
-    expiredThrough =
-        disk.get(keyOf(EXPIRED).toBytes()) instanceof byte[] time
-            ? new In(time).signed()
-            : Time.NEVER;
+    if (disk.get(keyOf(EXPIRED).toBytes()) instanceof byte[] stored) {
+      var times = new In(stored);
+      expiredThrough = times.signed();
+      forgottenThrough = times.hasMore() ? times.signed() : expiredThrough;
+    }
     intact =
         disk.get(keyOf(INTACT).toBytes()) instanceof byte[] version ? new In(version).index() : 0;
     if (!isIndexed()) {
@@ -690,9 +695,26 @@ final class AnswerLog {
     if (time > expiredThrough) {
       expiredThrough = time;
       tail.expireThrough(time);
-      disk.write(new Batch().put(keyOf(EXPIRED).toBytes(), new Out().signed(time).toBytes()));
+      saveExpiry();
       wake();
     }
+  }
+
+  long forgottenThrough() {
+    return forgottenThrough;
+  }
+
+  /** For a log that copies one which has forgotten so much. */
+  void forgetThrough(long time) {
+    if (time > forgottenThrough) {
+      forgottenThrough = time;
+      saveExpiry();
+    }
+  }
+
+  private void saveExpiry() {
+    byte[] times = new Out().signed(expiredThrough).signed(forgottenThrough).toBytes();
+    disk.write(new Batch().put(keyOf(EXPIRED).toBytes(), times));
   }
 
   /**

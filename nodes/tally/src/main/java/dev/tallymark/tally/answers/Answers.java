@@ -201,9 +201,9 @@ public final class Answers {
         log.giveParkedAnswers();
         log.expectChange();
         log.save();
-        marks.add(new LogMark(log.progress(), log.highWater()));
+        marks.add(new LogMark(log.progress(), log.highWater(), false, log.forgottenThrough()));
       } else {
-        marks.add(new LogMark(Time.NEVER, Time.NEVER));
+        marks.add(new LogMark(Time.NEVER, Time.NEVER, false, Time.NEVER));
       }
     }
     host.disk().sync(() -> done.accept(marks));

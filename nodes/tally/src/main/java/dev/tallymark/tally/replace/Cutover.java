@@ -593,7 +593,8 @@ final class Cutover {
               replies.of(subjects.size(), mark -> mark.mayLackAnswers() ? 1 : 0).min().orElseThrow()
                   == 0,
               closed,
-              context.answers.mayHaveExpired(program, furthest)));
+              context.answers.mayHaveExpired(program, furthest),
+              replies.of(subjects.size(), LogMark::forgottenThrough).max().orElseThrow()));
     }
     Fleet basis = fleet;
     List<Site> off = silentAhead;
@@ -781,8 +782,21 @@ final class Cutover {
         });
   }
 
-  /** Whatever was lost while the change was prepared, it is given up here with no doubt. */
   private void commit(AnswerFence fence, long at, List<Change.Schedule> schedules) {
+    revision.findUnaffected(
+        unaffected,
+        found -> {
+          if (found.isPresent()) {
+            unaffected = found.get();
+            takeFinalVotes(fence, at, schedules);
+          } else {
+            finish(new ReplaceOutcome.Refused());
+          }
+        });
+  }
+
+  /** Whatever was lost while the change was prepared, it is given up here with no doubt. */
+  private void takeFinalVotes(AnswerFence fence, long at, List<Change.Schedule> schedules) {
     catalog.refresh(
         fresh -> {
           if (!fresh) {

@@ -247,7 +247,8 @@ final class LogPoll {
           } else {
             poll.unsure.add(from);
           }
-          poll.replies.put(from, in.list(_ -> new LogMark(in.signed(), in.signed(), in.flag())));
+          poll.replies.put(
+              from, in.list(_ -> new LogMark(in.signed(), in.signed(), in.flag(), in.signed())));
           if (awaited(poll).isEmpty()) {
             finish(name, poll);
           }
@@ -290,7 +291,8 @@ final class LogPoll {
               OptionalLong beyond = unknown.getOrDefault(origins.get(i), OptionalLong.empty());
               out.signed(marks.get(i).progress())
                   .signed(Math.max(marks.get(i).highWater(), beyond.orElse(Time.NEVER)))
-                  .flag(lacking.contains(origins.get(i)));
+                  .flag(lacking.contains(origins.get(i)))
+                  .signed(marks.get(i).forgottenThrough());
             }
             host.network().send(to, Topic.VERSIONS, out.toBytes());
           });

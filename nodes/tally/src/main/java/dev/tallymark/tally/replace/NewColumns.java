@@ -9,13 +9,25 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * A revision of the schema, which comes in one step with new versions of some programs under it.
  *
  * @param origins of those programs
+ * @param survey answers {@link #findUnaffected}
  */
-record NewColumns(SchemaChanges next, List<Long> origins, long madeAt) implements Revision {
+record NewColumns(
+    SchemaChanges next,
+    List<Long> origins,
+    long madeAt,
+    Consumer<Consumer<Optional<List<Long>>>> survey)
+    implements Revision {
+  @Override
+  public void findUnaffected(List<Long> known, Consumer<Optional<List<Long>>> then) {
+    survey.accept(then);
+  }
+
   @Override
   public OptionalLong at() {
     return OptionalLong.empty();

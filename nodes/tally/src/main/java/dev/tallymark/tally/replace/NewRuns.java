@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -102,9 +103,18 @@ record NewRuns(
    */
   private <T> T guarded(
       Timeline timeline, ProgramVersion version, BiFunction<NewRuns, List<Forerunner>, T> planner) {
-    List<Forerunner> earlier =
+    Set<Long> guarded =
+        program.versionRuns().stream()
+            .flatMap(run -> run.startPoint().scope().forerunners().stream())
+            .map(Forerunner::until)
+            .collect(Collectors.toSet());
+    Changes.Guards guards =
         analyses.forerunners(
-            timeline, version, program.requestedStart().start(), layoutOf(version));
+            timeline, version, program.requestedStart().start(), guarded, layoutOf(version));
+    if (guards.areTooFew()) {
+      warnings.add(movedTooOften(program));
+    }
+    List<Forerunner> earlier = guards.planned();
     if (earlier.isEmpty()) {
       return planner.apply(this, earlier);
     }
@@ -120,6 +130,11 @@ record NewRuns(
       }
       return plain;
     }
+  }
+
+  static String movedTooOften(Deployment program) {
+    return "`%s` may give a second total to a group that is open, since too many changes have moved its window"
+        .formatted(program.name());
   }
 
   static String secondTotalIn(Deployment program) {

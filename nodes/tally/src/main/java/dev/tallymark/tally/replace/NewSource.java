@@ -157,6 +157,11 @@ public record NewSource(
         instanceof RunPlanner.Failure failure) {
       return failure;
     }
+    if (handover
+        && planner.meetsForgottenAnswers(subject, time, "start", fleet).orElse(null)
+            instanceof RunPlanner.Failure failure) {
+      return failure;
+    }
     boolean mayStop = subject.isProgressKnown() || !handover;
     boolean isSuspended = mayStop && subject.isSuspendedBefore(time);
     RunPlanner.Verdict verdict = planWith(next, isSuspended, subject, fleet, planner);

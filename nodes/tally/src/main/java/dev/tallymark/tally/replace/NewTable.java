@@ -125,6 +125,12 @@ public record NewTable(
         instanceof String harm) {
       return new RunPlanner.Failure(harm, true);
     }
+    if (handover
+        && subject.healthy().size() == subject.program().versionRuns().size()
+        && planner.meetsForgottenAnswers(subject, time, "from", fleet).orElse(null)
+            instanceof RunPlanner.Failure failure) {
+      return failure;
+    }
     // A suspended reader may yet be resumed, and go on up to a table that is only scheduled.
     boolean mayStop =
         subject.isProgressKnown()
@@ -213,6 +219,10 @@ public record NewTable(
 
   private static RunPlanner.Verdict unlessCountedAgain(
       RunPlanner.Draft draft, List<String> outputs) {
+    if (draft.warnings().contains(NewRuns.movedTooOften(draft.program()))) {
+      return new RunPlanner.Failure(
+          "too many tables have moved its windows while those are open, so a group could get a second total. Give a `from` at which the oldest have ended, or accept that with `handover=false`");
+    }
     if (outputs.isEmpty()) {
       return draft;
     }

@@ -8,7 +8,6 @@ import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.ProgramVersion;
-import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.SchemaChanges;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
@@ -40,12 +39,15 @@ final class OutgrownCounts {
   private static final String REMEDY =
       ". If no two rows will differ only there, make this call with `handover=false`";
 
+  private static final int MOST_OVERTAKEN = 16;
+
   private final Cutover.Context context;
   private final Catalog catalog;
   private final Catalog asCaller;
   private final SchemaChanges next;
   private final int revision;
   private final boolean handover;
+  private final DeployPause pause;
   private final Consumer<ReplaceOutcome> done;
 
   /** The ids of the programs that have been looked at. */
@@ -59,6 +61,11 @@ final class OutgrownCounts {
 
   /** By the name of each program that can have none, the reason. */
   private final SortedMap<String, String> behind = new TreeMap<>();
+
+  /** How often a survey has found a program that the addition outgrows. */
+  private int outgrown;
+
+  private int overtaken;
 
   /**
    * @param handover false if a program that can have no new version is to go on as it is
@@ -76,7 +83,12 @@ final class OutgrownCounts {
     this.asCaller = asCaller;
     this.next = next;
     this.handover = handover;
-    this.done = done;
+    pause = new DeployPause(context, catalog);
+    this.done =
+        outcome -> {
+          pause.end();
+          done.accept(outcome);
+        };
     revision = next.revision();
   }
 
@@ -84,13 +96,31 @@ final class OutgrownCounts {
     survey(this::attempt);
   }
 
+  private Stream<Deployment> unsurveyed() {
+    return counting().filter(one -> !surveyed.contains(one.id()));
+  }
+
+  private Stream<Deployment> counting() {
+    return catalog.current().programs().values().stream().filter(Deployment::mayCountRows);
+  }
+
+  private List<Long> surveyedIds() {
+    return counting().map(Deployment::id).filter(surveyed::contains).toList();
+  }
+
+  /** See {@link Revision#findUnaffected}. A newcomer that needs no version spoils no plan. */
+  private void surveyNewcomers(Consumer<Optional<List<Long>>> then) {
+    int known = outgrown;
+    Runnable reply = () -> then.accept(Optional.of(surveyedIds()).filter(_ -> outgrown == known));
+    if (unsurveyed().findAny().isPresent()) {
+      survey(reply);
+    } else {
+      reply.run(); // answers are held meanwhile, and the workers may be busy
+    }
+  }
+
   private void survey(Runnable then) {
-    List<Subject> subjects =
-        catalog.current().programs().values().stream()
-            .filter(one -> !QuestionName.isQuestion(one.name()) && !surveyed.contains(one.id()))
-            .filter(one -> !renewed.contains(one.name()))
-            .map(this::subjectOf)
-            .toList();
+    List<Subject> subjects = unsurveyed().map(this::subjectOf).toList();
     subjects.forEach(one -> surveyed.add(one.program.id()));
     context
         .workers()
@@ -138,12 +168,14 @@ final class OutgrownCounts {
   }
 
   private void add(Outgrown one) {
+    outgrown++;
     one.obstacle.ifPresentOrElse(
         reason -> behind.put(one.program.name(), reason),
         () -> origins.put(one.program.name(), one.program.origin()));
   }
 
   private void attempt() {
+    int known = outgrown;
     boolean isMade = catalog.current().schema().equals(next);
     if (handover && !behind.isEmpty() && !isMade) {
       var reasons = new TreeMap<>(behind);
@@ -155,32 +187,43 @@ final class OutgrownCounts {
       done.accept(new ReplaceOutcome.CannotStart(reasons));
     } else if (!origins.isEmpty()) {
       var change =
-          new NewColumns(next, List.copyOf(origins.values()), context.host().clock().wallMillis());
+          new NewColumns(
+              next,
+              List.copyOf(origins.values()),
+              context.host().clock().wallMillis(),
+              this::surveyNewcomers);
       // Once the addition is made, the caller's tag of the schema is stale.
-      new Cutover(context, isMade ? catalog : asCaller, change, this::goOn).start();
+      new Cutover(context, isMade ? catalog : asCaller, change, outcome -> goOn(outcome, known))
+          .start();
     } else if (isMade) {
-      lookAgain();
+      reply();
     } else {
       asCaller.propose(
-          new Change.ExtendSchema(next),
+          new Change.ScheduleRuns(
+              Optional.empty(),
+              Optional.empty(),
+              List.of(),
+              surveyedIds(),
+              true,
+              Optional.of(next)),
           outcome -> {
             switch (outcome) {
-              case CHANGED, ALREADY_SO -> lookAgain();
+              case CHANGED, ALREADY_SO -> reply();
               case UNKNOWN -> done.accept(new ReplaceOutcome.Unknown());
-              case REFUSED -> done.accept(new ReplaceOutcome.Refused());
+              case REFUSED -> afterRefusal(known);
             }
           });
     }
   }
 
-  private void goOn(ReplaceOutcome outcome) {
+  private void goOn(ReplaceOutcome outcome, int knownOutgrown) {
     switch (outcome) {
       case ReplaceOutcome.Done made -> {
         warnings.addAll(made.warnings());
         renewed.addAll(origins.keySet());
-        origins.clear();
-        lookAgain();
+        reply();
       }
+      case ReplaceOutcome.Refused _ -> afterRefusal(knownOutgrown);
       case ReplaceOutcome.CannotStart(var reasons) -> without(reasons.keySet(), reasons::get);
       case ReplaceOutcome.FarAhead(var reached) ->
           without(reached.keySet(), name -> "it has had an answer at " + reached.get(name));
@@ -202,16 +245,14 @@ final class OutgrownCounts {
     attempt();
   }
 
-  /** At the programs that came meanwhile. From now on none can come under an older revision. */
-  private void lookAgain() {
-    survey(
-        () -> {
-          if (origins.isEmpty()) {
-            reply();
-          } else {
-            attempt();
-          }
-        });
+  /** The catalog refuses an addition that has overlooked a program. */
+  private void afterRefusal(int knownOutgrown) {
+    if ((outgrown > knownOutgrown || unsurveyed().findAny().isPresent())
+        && ++overtaken < MOST_OVERTAKEN) {
+      pause.begin(this::start);
+    } else {
+      done.accept(new ReplaceOutcome.Refused());
+    }
   }
 
   private void reply() {

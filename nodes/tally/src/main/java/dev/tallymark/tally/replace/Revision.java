@@ -9,6 +9,7 @@ import dev.tallymark.node.fleet.StaticTable;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * What a {@link Cutover} is to bring about: a new source for one program, or a new table for many.
@@ -36,6 +37,14 @@ interface Revision {
 
   /** Whether it does. On a worker's thread. */
   boolean concerns(Deployment program, RunPlanner planner);
+
+  /**
+   * Calls back just before it is proposed, with the ids of the programs that it leaves alone. Empty
+   * if one that it concerns has come meanwhile.
+   */
+  default void findUnaffected(List<Long> known, Consumer<Optional<List<Long>>> then) {
+    then.accept(Optional.of(known));
+  }
 
   /** Why the program cannot be revised at any time. On a worker's thread. */
   default Optional<String> objection(Deployment program, RunPlanner planner) {
@@ -80,6 +89,7 @@ interface Revision {
    *     version must then give them again, and cannot be stopped where the logs end.
    * @param closed how far the depots have closed, if they were asked
    * @param expiredThrough its answers up to this time may have expired
+   * @param forgottenThrough an earlier build may have erased those up to this time
    */
   record Subject(
       Deployment program,
@@ -88,7 +98,8 @@ interface Revision {
       long furthest,
       boolean isProgressKnown,
       long closed,
-      long expiredThrough) {
+      long expiredThrough,
+      long forgottenThrough) {
     /** Whether a run has stopped that would have to go on, up to a change at this time. */
     boolean isSuspendedBefore(long at) {
       List<Overrun> overruns = Overrun.allOf(program);

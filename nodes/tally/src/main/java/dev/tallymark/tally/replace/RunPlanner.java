@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.lookback.ExactStamps;
 import dev.tallymark.analyzer.lookback.ExpiredAnswers;
 import dev.tallymark.analyzer.lookback.LongerWindow;
 import dev.tallymark.analyzer.lookback.LookBack;
+import dev.tallymark.analyzer.lookback.ReportKeys;
 import dev.tallymark.analyzer.lookback.RunScope;
 import dev.tallymark.analyzer.lookback.ScopedProgram;
 import dev.tallymark.analyzer.plan.Wait;
@@ -23,6 +24,7 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Handover;
+import dev.tallymark.node.fleet.MissingFacts;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.StaticTable;
@@ -95,7 +97,11 @@ final class RunPlanner {
 
   /** {@code reads} are the static relations that its answers depend on. */
   private record Traits(
-      Set<String> reads, List<Relation> outputs, boolean exactStamps, boolean awaitsEveryDepot) {}
+      Set<String> reads,
+      List<Relation> outputs,
+      boolean exactStamps,
+      boolean showsTotals,
+      boolean awaitsEveryDepot) {}
 
   private final Genesis genesis;
   private final Map<Text, Optional<Traits>> traits = new ConcurrentHashMap<>();
@@ -440,6 +446,36 @@ final class RunPlanner {
     return Optional.empty();
   }
 
+  /**
+   * Why a change at this time cannot catch up, if that could meet answers of which the logs have no
+   * trace. The tests that pick its rows are exact for any other program.
+   *
+   * @param parameter the call's name for the time
+   */
+  Optional<Failure> meetsForgottenAnswers(
+      Revision.Subject subject, long at, String parameter, Fleet fleet) {
+    long forgotten = subject.forgottenThrough();
+    if (forgotten == Time.NEVER || forgotten < MissingFacts.firstKept(fleet, subject.program())) {
+      return Optional.empty();
+    }
+    ProgramVersion old = new Timeline(subject.program().history()).inForceAfter(at - 1);
+    if (traitsOf(old).filter(own -> own.exactStamps() && !own.showsTotals()).isPresent()) {
+      return Optional.empty();
+    }
+    long first = new VersionAnalyses(genesis, fleet.revisions()).firstFactOfChange(old, at);
+    if (first > forgotten
+        || !(lookBackOfChange(old, at, fleet.revisions()).stream().boxed().findAny().orElse(null)
+            instanceof Long lookBack)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Failure(
+            ("an earlier build has erased its answers up to %d, so the catch-up could give those"
+                    + " again, or give their keys other values. Give a `%s` of %d or later, or accept"
+                    + " that with `handover=false`")
+                .formatted(forgotten, parameter, forgotten + lookBack)));
+  }
+
   private Optional<Analysis> analysisOf(ProgramVersion version) {
     var source = new Source("program", version.source());
     return bounded(
@@ -620,6 +656,7 @@ final class RunPlanner {
         program.outputs().stream().map(program::relation).toList(),
         ExactStamps.holdFor(analysis)
             && analysis.withBoundsAwaited().stream().allMatch(ExactStamps::holdFor),
+        ReportKeys.mayHaveAny(analysis),
         analysis.points().stream()
             .flatMap(
                 point ->

@@ -4,7 +4,6 @@ import dev.tallymark.analyzer.Changes;
 import dev.tallymark.analyzer.Compiler;
 import dev.tallymark.analyzer.lookback.EditedReports;
 import dev.tallymark.analyzer.lookback.FactDeadlines;
-import dev.tallymark.analyzer.lookback.Forerunner;
 import dev.tallymark.analyzer.lookback.Forerunners;
 import dev.tallymark.analyzer.lookback.ListedLengths;
 import dev.tallymark.analyzer.lookback.LongerWindow;
@@ -31,6 +30,7 @@ import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.Revisions;
 import dev.tallymark.node.fleet.TableBounds;
 import dev.tallymark.node.fleet.TableProbe;
+import dev.tallymark.node.fleet.TableVersions;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,7 +56,7 @@ public final class VersionAnalyses {
   private final TableProbe tables;
   private final Map<Text, Result<Program>> checked = new HashMap<>();
   private final Map<List<Object>, Map<String, ReportKeys.Key>> provedKeys = new HashMap<>();
-  private final Map<List<Object>, List<Forerunner>> forerunners = new HashMap<>();
+  private final Map<List<Object>, Changes.Guards> forerunners = new HashMap<>();
 
   public VersionAnalyses(Genesis genesis, Revisions revisions) {
     this.genesis = genesis;
@@ -139,20 +139,20 @@ public final class VersionAnalyses {
    *
    * @param start of the program
    */
-  List<Forerunner> forerunners(
-      Timeline timeline, ProgramVersion version, long start, Layout layout) {
+  Changes.Guards forerunners(
+      Timeline timeline, ProgramVersion version, long start, Set<Long> guarded, Layout layout) {
     List<Timeline.Period> before =
         timeline.periods().reversed().stream()
             .filter(old -> old.version().from() < version.from())
             .filter(old -> Math.max(start, old.tenure().from()) < old.tenure().until())
             .filter(old -> !revisions.hasDroppedAny(old.version().tables().values()))
-            .limit(MOST_TEXTS)
+            .limit(TableVersions.LISTED)
             .toList();
     if (before.isEmpty()) {
-      return List.of();
+      return Changes.Guards.NONE;
     }
     return forerunners.computeIfAbsent(
-        List.of(before, version, start, layout),
+        List.of(before, version, start, guarded, layout),
         _ ->
             ask(
                     version,
@@ -161,37 +161,53 @@ public final class VersionAnalyses {
                             rules,
                             version.from(),
                             ended(before, start, version.schemaRevision()),
+                            guarded,
                             tables,
                             layout))
-                .orElse(List.of()));
+                .orElse(Changes.Guards.NONE));
   }
 
   /** Of a run in a question or a trial, which have one text and no start. */
   public RunScope scopeOf(Timeline timeline, ProgramVersion version, long until) {
     return new RunScope(until, version.tables(), List.of())
-        .after(forerunners(timeline, version, Time.NEVER, Compiler.SEVERAL_SHARDS));
+        .after(
+            forerunners(timeline, version, Time.NEVER, Set.of(), Compiler.SEVERAL_SHARDS)
+                .planned());
   }
 
-  /** A version that catches up gives all that is final since the one before it stopped. */
+  /**
+   * A version that catches up gives all that is final since the one before it stopped. One that
+   * changes nothing, as after a resume, counts as part of that one.
+   */
   private List<VersionRules.Ended> ended(
       List<Timeline.Period> newestFirst, long start, int revision) {
     var ended = new ArrayList<VersionRules.Ended>();
     Optional<VersionRules> predecessor = Optional.empty();
     long stopped = Time.NEVER;
+    List<String> texts =
+        newestFirst.stream()
+            .map(one -> one.version().source())
+            .distinct()
+            .limit(MOST_TEXTS)
+            .toList();
     for (Timeline.Period period : newestFirst.reversed()) {
       ProgramVersion old = period.version();
-      Optional<VersionRules> rules = underRevision(old, revision);
+      Optional<VersionRules> rules =
+          texts.contains(old.source()) ? underRevision(old, revision) : Optional.empty();
       boolean hasCaughtUp =
           predecessor.isPresent()
               && old.handover().catchesUp()
               && stopped == Math.min(old.from(), old.stoppedAt());
-      if (rules.isPresent()) {
+      long from = Math.max(start, hasCaughtUp ? stopped : old.from());
+      if (rules.isPresent() && rules.equals(predecessor) && from == stopped) {
+        VersionRules.Ended same = ended.removeFirst();
         ended.addFirst(
             new VersionRules.Ended(
-                rules.get(),
-                Math.max(start, hasCaughtUp ? stopped : old.from()),
-                period.tenure().until(),
-                predecessor.filter(_ -> hasCaughtUp)));
+                same.version(), same.from(), period.tenure().until(), same.predecessor()));
+      } else if (rules.isPresent()) {
+        ended.addFirst(
+            new VersionRules.Ended(
+                rules.get(), from, period.tenure().until(), predecessor.filter(_ -> hasCaughtUp)));
       }
       predecessor = rules;
       stopped = period.tenure().until();

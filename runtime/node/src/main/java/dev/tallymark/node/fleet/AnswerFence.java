@@ -17,6 +17,16 @@ import java.util.List;
  * @param origins of the programs
  */
 public record AnswerFence(long id, long token, String relation, List<Long> origins, long limit) {
+  /** Stands for the relation in a fence that holds no answers, but new programs that may count. */
+  public static final String OF_THE_SCHEMA = "(the schema)";
+
+  /** Whether a deploy of this text should give way to an addition to the schema. */
+  public static boolean holdsOff(String source, Fleet fleet) {
+    return fleet.revisions().fences().values().stream()
+            .anyMatch(fence -> fence.relation.equals(OF_THE_SCHEMA))
+        && Deployment.mayCount(source);
+  }
+
   String key() {
     return Long.toString(id);
   }

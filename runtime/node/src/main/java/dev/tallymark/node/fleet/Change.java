@@ -133,7 +133,8 @@ public sealed interface Change {
    *
    * @param fence which every tally node has confirmed. It is lifted. Only a change that moves no
    *     boundary between versions may do without one.
-   * @param unaffected the ids of the programs that name the table's relation but do not read it
+   * @param unaffected the ids of the programs that name the table's relation but do not read it, or
+   *     that need no version for the schema
    * @param keepsMoves as for {@link SetPriority}
    * @param schema as for {@link ExtendSchema}. The new runs may read by it.
    */

@@ -204,6 +204,16 @@ public record Deployment(
         && history().stream().anyMatch(version -> version.source().contains(relation));
   }
 
+  /** False only if no column that the schema gains can alter its totals. */
+  public boolean mayCountRows() {
+    return !QuestionName.isQuestion(name)
+        && history().stream().anyMatch(version -> mayCount(version.source()));
+  }
+
+  static boolean mayCount(String source) {
+    return Stream.of("count", "sum", "mean", "median", "percentile").anyMatch(source::contains);
+  }
+
   /**
    * The time after which its newest source gives the answers: its start, or that of a replacement.
    */

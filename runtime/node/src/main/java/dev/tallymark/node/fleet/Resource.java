@@ -63,7 +63,7 @@ public record Resource(String key) {
     return switch (asked instanceof Change.ByCaller call ? call.change() : asked) {
       case Change.ResumeProgram _, Change.SetPriority _ ->
           asked instanceof Change.ByCaller ? programs(after, before) : List.of();
-      case Change.ScheduleRuns runs when runs.fence().isPresent() ->
+      case Change.ScheduleRuns runs when runs.fence().isPresent() || runs.schema().isPresent() ->
           Stream.concat(
                   programs(after, before).stream(),
                   Stream.concat(

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /** What the changes that give programs new versions make of a fleet. */
 final class VersionChanges {
@@ -77,6 +78,7 @@ final class VersionChanges {
       return Transition.changed(next);
     }
     return schema.revision() == fleet.schema().revision() + 1
+            && hasExamined(change, fleet, Deployment::mayCountRows)
         ? Transition.changed(next.withSchema(schema))
         : Transition.unchanged(fleet, false);
   }
@@ -125,12 +127,17 @@ final class VersionChanges {
 
   /** No program that may read the relation has been overlooked, or has changed meanwhile. */
   private static boolean mayAdd(Fleet fleet, StaticTable table, Change.ScheduleRuns change) {
-    var examined = new HashSet<>(change.unaffected());
-    change.schedules().forEach(schedule -> examined.add(schedule.basis()));
     return table.version() == fleet.revisions().tablesOf(table.relation()).size() + 2
         && fleet.revisions().hasRoomFor(table)
-        && fleet.programs().values().stream()
-            .allMatch(one -> examined.contains(one.id()) || !one.mayRead(table.relation()));
+        && hasExamined(change, fleet, one -> one.mayRead(table.relation()));
+  }
+
+  private static boolean hasExamined(
+      Change.ScheduleRuns change, Fleet fleet, Predicate<Deployment> mayBeConcerned) {
+    var examined = new HashSet<>(change.unaffected());
+    change.schedules().forEach(schedule -> examined.add(schedule.basis()));
+    return fleet.programs().values().stream()
+        .allMatch(one -> examined.contains(one.id()) || !mayBeConcerned.test(one));
   }
 
   /** Empty if a run that is to go on has gone, or if a new one lacks its facts or its shards. */
