@@ -39,6 +39,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each rule of a catch-up, on a few facts. Times are small numbers, and the change is at 100. */
 class CatchUpTest {
@@ -98,6 +100,30 @@ class CatchUpTest {
     scan("q", 70, "mid", 0);
     stop(missing("t", 24));
     assertThat(catchUp(missing("t", 12).replace("new", "mid"))).containsOnly("p 80");
+  }
+
+  /** The row has no key, since a parcel may be picked up twice. So only the open one may come. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n = max g : { %s }, x = n",
+        "n = top(1) g : { %s }, x = n",
+        "n = bottom(2) g : { %s }, x = n",
+        "n = min g : { %s }, x = strlen(s)",
+        "n = top(1) g : { %s }, x = strlen(s)"
+      })
+  void anEditGivesNoFinishedPickupWhatAnAggregatePicksAgain(String picks) {
+    for (long at : new long[] {10, 90}) {
+      scan("p" + at, at, "new", 0);
+      scan("p" + at, at + 1, "middle", 5);
+    }
+    String members = "scan{parcel: p, at: u, due: g, status: s}, g != %d, t <= u, u <= t + 20";
+    String rules =
+        ".decl o(p: symbol, x: number) .output o o(p, x) :- %s, %s."
+            .formatted(PICKUP, picks.formatted(members));
+    schema = SCHEMA.replace("due: time", "due: number");
+    stop(rules.formatted(1));
+    assertThat(catchUp(rules.formatted(0))).noneMatch(row -> row.startsWith("p10"));
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.tallymark.analyzer.ir.Substitution;
 import dev.tallymark.analyzer.ir.Variables;
 import dev.tallymark.analyzer.lookback.Derivations.Way;
 import dev.tallymark.analyzer.need.Needs;
+import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
@@ -14,6 +15,7 @@ import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -218,16 +220,48 @@ final class OpenWaits {
             });
   }
 
-  /** Whether the column shows a count or the like, which more facts could have changed. */
+  /**
+   * Whether the column shows a count or the like, which more facts could have changed. So it does
+   * if it shows a value of the rows that a {@code top} or a {@code max} picks.
+   */
   boolean showsAnAggregate(int column) {
     return ways.stream()
         .anyMatch(
             way -> {
               var others = new ArrayList<>(way.body());
               others.removeIf(one -> one instanceof Literal.Point && !old.needs().timeless(one));
-              return !Variables.bound(others, Set.of())
+              Set<Variable> plain = Variables.bound(others, Set.of());
+              var group = new LinkedHashSet<Variable>();
+              for (Literal one : way.body()) {
+                if (one instanceof Literal.Aggregate fold
+                    && !old.needs().timeless(fold)
+                    && others.removeAll(winnersOf(fold, way))) {
+                  fold.outer().stream().filter(plain::contains).forEach(group::add);
+                }
+              }
+              return !Variables.bound(others, group)
                   .containsAll(Variables.of(way.row().get(column)));
             });
+  }
+
+  /** The atoms among whose rows the aggregate picks. */
+  private static List<Literal> winnersOf(Literal.Aggregate fold, Way way) {
+    if (!fold.fold().isCutoff() && !Points.isExtreme(fold)) {
+      return List.of();
+    }
+    var values = new LinkedHashSet<>(Set.of(fold.result()));
+    for (Literal one : way.body()) {
+      if (one instanceof Literal.Comparison test
+          && (fold.fold().isCutoff() || test.operator() == Literal.Operator.EQUAL)
+          && Variables.of(test).contains(fold.result())) {
+        values.addAll(Variables.of(test));
+      }
+    }
+    values.removeAll(fold.outer());
+    return way.body().stream()
+        .filter(
+            one -> one instanceof Literal.Atom && !Collections.disjoint(Variables.of(one), values))
+        .toList();
   }
 
   private Stream<RowTest> ofRow(Set<Integer> columns) {
