@@ -15,4 +15,6 @@
 
 **What is left.** If the rewritten log is shorter than the lost one when its epoch ends, it looks just like an unclean election, and its new records are skipped. That takes a rollback and a change of leader while the source is not looking. It has no test that could pass, since the source is shown the very same things.
 
+A later attempt found no cheap way either. To stop wherever no checksum covers the end of the reign would stop at nearly every unclean election. A checksum of each of the last thousand records adds kilobytes for each partition to every delivery, and still leaves deeper rollbacks. What would do is a receipt at the office for each record, and a stop once those have expired. That was not built.
+
 **Cost.** A rollback of Kafka now needs the operator, also if no key changed twice. So does an old leader that comes back with a longer log. `itSkipsNoNewRecordWhereNoEpochTellsThemApart` allowed repeats, and has given way to a test that allows none.

@@ -8,7 +8,7 @@
 
 **Fix.** `PartitionMerge` asks the leaders for the ends after the records were fetched. It takes the end past open transactions, since a commit reaches the partitions one by one.
 
-**Test.** `ChangeFeedTest`, which now gives the merge only ends and positions. It would not fail without the fix: only the finder's script, on a real broker, shows that.
+**Test.** `ChangeFeedTest`, which now gives the merge only ends and positions. It would not fail without the fix. [`KafkaReferenceIT` does](a-merge-of-many-partitions-fell-behind.md).
 
 **Cost.** One call to each leader for each poll with records, if a reference's topic has several partitions. An open transaction holds the whole topic back.
 

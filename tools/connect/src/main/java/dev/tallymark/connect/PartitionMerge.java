@@ -1,17 +1,19 @@
 package dev.tallymark.connect;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -21,13 +23,45 @@ import org.apache.kafka.common.TopicPartition;
  * Holds fetched records back, to hand a topic's over in the order of their timestamps. A key moves
  * when its topic gains partitions, and its changes must still take effect in order. Each partition
  * keeps its own order, whatever its timestamps are.
+ *
+ * <p>A record waits only for what the other partitions had just after it was fetched. Later ends
+ * would never be reached while the topic has steady traffic.
  */
 final class PartitionMerge {
-  private final Map<TopicPartition, Deque<ConsumerRecord<byte[], byte[]>>> held = new HashMap<>();
+  /** A partition that holds so much is not fetched. */
+  private static final int FULL_BYTES = 256 << 10;
+
+  private static final int BYTES_A_RECORD = 128;
+
+  /** Some records that were fetched, and where the partitions ended after that. */
+  private static final class Fetch {
+    Map<TopicPartition, Long> ends = Map.of();
+    boolean hasRecords;
+  }
+
+  private record Held(ConsumerRecord<byte[], byte[]> record, Fetch fetch) {
+    long bytes() {
+      return BYTES_A_RECORD + record.serializedKeySize() + record.serializedValueSize();
+    }
+  }
+
+  /** Never empty while it is among those that are held. */
+  private static final class Queue {
+    final Deque<Held> records = new ArrayDeque<>();
+    long bytes;
+  }
+
+  private final Map<TopicPartition, Queue> held = new HashMap<>();
+
+  /** Its ends have not been asked for yet. */
+  private Fetch latest = new Fetch();
 
   void add(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records) {
-    if (!records.isEmpty()) {
-      held.computeIfAbsent(partition, _ -> new ArrayDeque<>()).addAll(records);
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      Queue queue = held.computeIfAbsent(partition, _ -> new Queue());
+      queue.records.add(new Held(record, latest));
+      queue.bytes += queue.records.getLast().bytes();
+      latest.hasRecords = true;
     }
   }
 
@@ -35,13 +69,18 @@ final class PartitionMerge {
     held.remove(partition);
   }
 
-  Set<TopicPartition> withRecords() {
-    return Set.copyOf(held.keySet());
+  /** Those of which no more should be fetched for now. */
+  Set<TopicPartition> full() {
+    return held.entrySet().stream()
+        .filter(one -> one.getValue().bytes >= FULL_BYTES)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   OptionalLong firstHeld(TopicPartition partition) {
-    var records = held.get(partition);
-    return records == null ? OptionalLong.empty() : OptionalLong.of(records.getFirst().offset());
+    return held.get(partition) instanceof Queue queue
+        ? OptionalLong.of(queue.records.getFirst().record.offset())
+        : OptionalLong.empty();
   }
 
   /**
@@ -60,45 +99,52 @@ final class PartitionMerge {
         partitions.stream().collect(Collectors.groupingBy(TopicPartition::topic)).values().stream()
             .filter(own -> own.stream().anyMatch(held::containsKey))
             .toList();
-    List<TopicPartition> asked =
+    List<TopicPartition> merged =
         topics.stream().filter(own -> own.size() > 1).flatMap(List::stream).toList();
-    Map<TopicPartition, Long> ends = asked.isEmpty() ? Map.of() : endsNow.apply(asked);
-    Set<TopicPartition> unread =
-        asked.stream()
-            .filter(it -> position.applyAsLong(it) < ends.getOrDefault(it, Long.MAX_VALUE))
-            .collect(Collectors.toSet());
+    if (latest.hasRecords) {
+      latest.ends = merged.isEmpty() ? Map.of() : endsNow.apply(merged);
+      latest = new Fetch();
+    }
+    var positions = new HashMap<TopicPartition, Long>();
+    merged.forEach(partition -> positions.put(partition, position.applyAsLong(partition)));
     var taken = new ArrayList<ConsumerRecord<byte[], byte[]>>();
-    topics.forEach(own -> taken.addAll(takeOfTopic(own, unread::contains)));
+    topics.forEach(own -> takeOfTopic(own, positions, taken));
     return taken;
   }
 
-  private List<ConsumerRecord<byte[], byte[]>> takeOfTopic(
-      List<TopicPartition> partitions, Predicate<TopicPartition> hasMoreInKafka) {
-    var taken = new ArrayList<ConsumerRecord<byte[], byte[]>>();
+  private void takeOfTopic(
+      List<TopicPartition> partitions,
+      Map<TopicPartition, Long> positions,
+      List<ConsumerRecord<byte[], byte[]>> taken) {
     var heads =
-        new PriorityQueue<Deque<ConsumerRecord<byte[], byte[]>>>(
-            Comparator.comparingLong(records -> records.getFirst().timestamp()));
-    for (TopicPartition partition : partitions) {
-      var records = held.get(partition);
-      if (records != null) {
-        heads.add(records);
-      } else if (hasMoreInKafka.test(partition)) {
-        return taken;
+        new PriorityQueue<TopicPartition>(
+            Comparator.comparingLong(it -> queueOf(it).records.getFirst().record.timestamp()));
+    var dry = new ArrayList<TopicPartition>();
+    partitions.forEach(it -> (held.containsKey(it) ? heads : dry).add(it));
+    var cleared = new HashSet<Fetch>();
+    while (heads.poll() instanceof TopicPartition partition) {
+      Queue queue = queueOf(partition);
+      Held next = queue.records.getFirst();
+      // A partition that has no end there was added since.
+      if (cleared.add(next.fetch)
+          && dry.stream()
+              .anyMatch(
+                  it -> positions.getOrDefault(it, 0L) < next.fetch.ends.getOrDefault(it, 0L))) {
+        return;
+      }
+      taken.add(queue.records.removeFirst().record);
+      queue.bytes -= next.bytes();
+      if (queue.records.isEmpty()) {
+        held.remove(partition);
+        dry.add(partition);
+        cleared.clear();
+      } else {
+        heads.add(partition);
       }
     }
-    while (!heads.isEmpty()) {
-      var records = heads.remove();
-      taken.add(records.removeFirst());
-      if (!records.isEmpty()) {
-        heads.add(records);
-        continue;
-      }
-      var partition = new TopicPartition(taken.getLast().topic(), taken.getLast().partition());
-      held.remove(partition);
-      if (hasMoreInKafka.test(partition)) {
-        break;
-      }
-    }
-    return taken;
+  }
+
+  private Queue queueOf(TopicPartition partition) {
+    return requireNonNull(held.get(partition));
   }
 }

@@ -262,7 +262,7 @@ final class Partitions {
    * By topic, records that follow those which the depot has acknowledged, in the very same logs.
    */
   Map<String, Iterable<ConsumerRecord<byte[], byte[]>>> poll() throws InterruptedException {
-    Set<TopicPartition> waiting = merge.withRecords();
+    Set<TopicPartition> waiting = merge.full();
     consumer.resume(consumer.paused().stream().filter(it -> !waiting.contains(it)).toList());
     consumer.pause(waiting);
     ConsumerRecords<byte[], byte[]> fetched = fetch();

@@ -1,6 +1,7 @@
 package dev.tallymark.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,10 +14,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NetworkException;
@@ -125,6 +128,31 @@ class ChangeFeedTest {
     assertThat(merge.take(both, _ -> ends, _ -> 3))
         .extracting(ConsumerRecord::timestamp)
         .containsExactly(20L, 30L, 5L, 40L);
+  }
+
+  @Test
+  void steadyTrafficInManyPartitionsHoldsNoRecordForMoreThanOnePoll() {
+    var merge = new PartitionMerge();
+    List<TopicPartition> all =
+        IntStream.range(0, 60).mapToObj(it -> new TopicPartition("t", it)).toList();
+    var positions = new HashMap<TopicPartition, Long>();
+    int taken = 0;
+    for (int poll = 1; poll <= 20; poll++) {
+      for (TopicPartition one : all) {
+        for (long at = positions.getOrDefault(one, 0L);
+            at < poll && !merge.full().contains(one);
+            at++) {
+          merge.add(one, List.of(writtenAt(one.partition(), at)));
+          positions.put(one, at + 1);
+        }
+      }
+      long next = poll + 1;
+      Map<TopicPartition, Long> ends = all.stream().collect(toMap(it -> it, _ -> next));
+
+      taken += merge.take(all, _ -> ends, positions::get).size();
+
+      assertThat(taken).isGreaterThanOrEqualTo((poll - 1) * all.size());
+    }
   }
 
   @Test

@@ -19,16 +19,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A compacted topic as a reference, at an office that the fleet was founded with. */
 class KafkaReferenceIT {
+  private static final long BEGUN = System.currentTimeMillis() - 60_000;
+  private static final String SCHEMA =
+      """
+      .stream scan(parcel: symbol, depot: symbol owner, at: time clock)
+      .reference account(customer: symbol key, at: time clock, tier: symbol)
+      """;
+
   @Test
   void recordsAndTombstonesTakeEffectInTheirOrderAndTheClockThenCloses(@TempDir Path temp)
       throws Exception {
-    Path schema =
-        Files.writeString(
-            temp.resolve("schema.dl"),
-            """
-        .stream scan(parcel: symbol, depot: symbol owner, at: time clock)
-        .reference account(customer: symbol key, at: time clock, tier: symbol)
-        """);
+    Path schema = Files.writeString(temp.resolve("schema.dl"), SCHEMA);
     try (var site =
         new Site(
             temp,
@@ -81,6 +82,59 @@ class KafkaReferenceIT {
           .get();
       aSourceWhoseOffsetsAreGoneDoesNotUndoASnapshot(site, temp);
     }
+  }
+
+  /** Each pause only gives a faulty source the time to go wrong. */
+  @Test
+  void aFeedOutlastsAnOpenTransactionAndASourceThatIsGivenUp(@TempDir Path temp) throws Exception {
+    Path schema = Files.writeString(temp.resolve("schema.dl"), SCHEMA);
+    try (var site = new Site(temp, "--depots", 1, "--tallies", 1, "--office", "--schema", schema);
+        var slow = site.broker.producer(Map.of("transactional.id", "slow"))) {
+      site.topic("accounts", 2);
+      Node office = site.cluster.node("office-a").as(site.cluster.adminToken());
+      String claim = "{\"claims\": {\"first-load/old/more\": %s}}";
+      office.insist("PUT", "/v1/sources", claim.formatted("\"account\"")).is(200);
+      Connector source =
+          site.start(
+              "kafka-source --depot office --topic accounts=account --closes none --group g");
+      site.producer.send(account(0, 1, "bob", "gold")).get();
+      Site.eventually(source, "the first row", () -> rowsAt(office).contains("bob"));
+
+      slow.initTransactions();
+      slow.beginTransaction();
+      slow.send(account(0, 2, "ann", "older")).get();
+      site.producer.send(account(1, 3, "ann", "newer")).get();
+      Thread.sleep(3_000);
+      slow.commitTransaction();
+      site.producer.send(account(0, 4, "cy", "gold")).get();
+      Site.eventually(source, "the last row", () -> rowsAt(office).contains("\"cy\""));
+      assertThat(rowsAt(office)).contains("newer").doesNotContain("older");
+
+      office.insist("PUT", "/v1/sources", claim.formatted("null")).is(200);
+      Path question =
+          Files.writeString(
+              temp.resolve("q.dl"),
+              ".decl o(c: symbol) .output o o(c) :- account{customer: c} @ \"2026-06-01\".");
+      assertThat(
+              InProcess.run("ask", question, "--through", "now", "--cluster", site.cluster.dir())
+                  .exits(0))
+          .contains("3 answers");
+    }
+  }
+
+  private static ProducerRecord<byte[], byte[]> account(
+      int partition, long second, String customer, String tier) {
+    String row = "{\"customer\": \"%s\", \"tier\": \"%s\"}".formatted(customer, tier);
+    return new ProducerRecord<>(
+        "accounts",
+        partition,
+        BEGUN + second * 1_000,
+        customer.getBytes(UTF_8),
+        row.getBytes(UTF_8));
+  }
+
+  private static String rowsAt(Node office) throws Exception {
+    return office.insist("GET", "/v1/facts/account?current=true", "").is(200).text();
   }
 
   private static void aSourceWhoseOffsetsAreGoneDoesNotUndoASnapshot(Site site, Path temp)
