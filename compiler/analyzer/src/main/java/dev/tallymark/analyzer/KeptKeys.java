@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finds a join that keeps a reference's keys for ever, so that an erased customer would stay in it.
@@ -66,6 +67,15 @@ public final class KeptKeys {
   /** As far as the plan alone shows it. */
   static Optional<Diagnostic> in(Plan plan) {
     KeptKeys keys = of(plan);
+    return keys.refusal(keys.lookups);
+  }
+
+  /** With what the plans of other programs show. They are read only if it keeps anything. */
+  public static Optional<Diagnostic> beside(Plan plan, Stream<Plan> others) {
+    KeptKeys keys = of(plan);
+    if (!keys.kept.isEmpty()) {
+      others.forEach(other -> keys.lookups.addAll(of(other).lookups));
+    }
     return keys.refusal(keys.lookups);
   }
 

@@ -188,6 +188,10 @@ public final class FakeDisk {
   }
 
   /** Whether a corrupt block lies in wait. */
+  public boolean hasDamagedStores() {
+    return !damagedStores.isEmpty();
+  }
+
   public boolean isCorrupt() {
     return corrupt || corruptKeys != null;
   }
@@ -356,6 +360,17 @@ public final class FakeDisk {
       @Override
       public void supersedeDamagedStores() {
         supersededStores = damagedStores.size();
+      }
+
+      @Override
+      public boolean keepsDamagedStores() {
+        return hasDamagedStores();
+      }
+
+      @Override
+      public void eraseDamagedStores() {
+        damagedStores.clear();
+        supersededStores = 0;
       }
 
       @Override

@@ -24,6 +24,8 @@ class PurgeReportTest {
       ".decl o(n: symbol) .output o o(n) :- booked{at: t}, person{id: \"one who leaves\", name: n} @ t.";
   private static final String JOIN =
       ".decl o(s: symbol) .output o o(s) :- scan{parcel: p, status: s}, booked{parcel: p}.";
+  private static final String BY_STATUS =
+      ".decl o(k: symbol) .output o o(k) :- scan{status: c, at: t}, account{customer: c, tier: k} @ t.";
 
   private final OfficeFleet fleet = new OfficeFleet(1, 3, 3, 1).withOffice();
 
@@ -76,12 +78,63 @@ class PurgeReportTest {
         .isGreaterThanOrEqualTo(DELETED_AT);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"t0", "t2", "office-a", "office-b"})
+  void aDamagedStoreThatANodeHasSetAsideGoesBeforeThat(String name) {
+    deploy("names", SHARED);
+    closeAll(12_000);
+    watch();
+    Machine<?> node = name.startsWith("t") ? fleet.nodes.tally(name) : fleet.nodes.member(name);
+    damage(node);
+    watch();
+    assertThat(node.disk().hasDamagedStores()).as("while no purge is under way").isTrue();
+
+    closeAll(100_000);
+    assertThat(fleet.nodes.world.runUntil(() -> fleet.reportedPurge() >= DELETED_AT, 300_000))
+        .isTrue();
+
+    assertThat(node.disk().hasDamagedStores()).isFalse();
+  }
+
+  @Test
+  void butNotWhileItMayBeTheLastCopy() {
+    deploy("names", SHARED);
+    fleet.nodes.tally("t2").crash();
+    closeAll(100_000);
+    watch();
+    fleet.nodes.member("office-b").crash();
+
+    damage(fleet.nodes.member("office-a"));
+    watch();
+
+    assertThat(PurgeReports.awaited(fleet.nodes.catalog.fleet())).contains("office-a");
+    assertThat(fleet.nodes.member("office-a").disk().hasDamagedStores()).isTrue();
+  }
+
+  private static void damage(Machine<?> node) {
+    node.disk().keepAsDamaged(_ -> false);
+    node.wipe();
+    node.start();
+  }
+
+  @Test
+  @KnownBug("the nodes that have her")
+  void anErasedCustomerLeavesAJoinWhoseColumnOnlyAnotherProgramShowsToHaveKeys() {
+    fleet.change("account", false, "a customer who leaves", Reference.BEGINNING, "gold", 1L);
+    fleet.change("account", true, "a customer who leaves", DELETED_AT, "", 0L);
+    deploy("join", JOIN);
+    deploy("tiers", BY_STATUS);
+    fleet.send("scan", "p", "d000", 5_000L, "a customer who leaves");
+    closeAll(100_000);
+    watch();
+
+    assertThat(fleet.nodesWith("a customer who leaves")).as("the nodes that have her").isEmpty();
+  }
+
   @Test
   void andForAJoinWhoseColumnOnlyAnotherProgramShowsToHaveKeys() {
     Deployment join = deploy("join", JOIN);
-    deploy(
-        "tiers",
-        ".decl o(k: symbol) .output o o(k) :- scan{status: c, at: t}, account{customer: c, tier: k} @ t.");
+    deploy("tiers", BY_STATUS);
     closeAll(100_000);
     watch();
     assertThat(fleet.reportedPurge()).isLessThan(DELETED_AT);

@@ -85,7 +85,8 @@ public final class DepotNode implements Depot {
     RevisionReport.serve(
         host, catalog, () -> false, () -> false, genesis.schemas()::digests, (_, _) -> {});
     StagedRows.dropAll(host.disk());
-    var purges = new PurgeReporter(host, catalog, () -> KeptRows.droppedThrough(log));
+    var purges =
+        new PurgeReporter(host, catalog, () -> KeptRows.droppedThrough(log), this::isMended);
     purges.follow(catalog.current());
     catalog.watch(purges::follow);
     catalog.watch(_ -> catalogChanged());
@@ -270,6 +271,12 @@ public final class DepotNode implements Depot {
         .map(reason -> reason + unfinishedSearch().map(search -> "; " + search).orElse(""))
         .<Health>map(Health.NotServing::new)
         .orElseGet(Health.Serving::new);
+  }
+
+  private boolean isMended() {
+    return log.committed() > 0
+        && health() instanceof Health.Serving
+        && unfinishedSearch().isEmpty();
   }
 
   private Optional<String> unfinishedSearch() {

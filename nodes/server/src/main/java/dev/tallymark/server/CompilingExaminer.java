@@ -3,6 +3,7 @@ package dev.tallymark.server;
 import dev.tallymark.analyzer.Analysis;
 import dev.tallymark.analyzer.Analyzer;
 import dev.tallymark.analyzer.Compiler;
+import dev.tallymark.analyzer.KeptKeys;
 import dev.tallymark.analyzer.NewRules;
 import dev.tallymark.analyzer.explain.PlanSummary;
 import dev.tallymark.analyzer.lookback.LookBack;
@@ -30,11 +31,13 @@ import dev.tallymark.node.estimate.Footprint;
 import dev.tallymark.node.estimate.LocalWorkChoice;
 import dev.tallymark.node.estimate.Reservations;
 import dev.tallymark.node.estimate.StoredRows;
+import dev.tallymark.node.estimate.TallyRoom;
 import dev.tallymark.node.fleet.CompiledProgram;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Generation;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
+import dev.tallymark.node.fleet.QuestionName;
 import dev.tallymark.node.fleet.Retention;
 import dev.tallymark.node.fleet.RunLayouts;
 import dev.tallymark.seal.Invariant;
@@ -51,6 +54,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
@@ -311,11 +315,27 @@ public final class CompilingExaminer implements Examiner {
                         .keeping(target.keptMillis));
     Verdict verdict = verdict(compile(genesis, source, startPoint, layout, poll));
     if (!deployed && verdict instanceof Accepted planned) {
-      verdict = verdict(planned.asNew());
+      verdict = verdict(planned.asNew().then(it -> Result.of(it, keptKeys(it, layout, fleet))));
     }
     return verdict instanceof Accepted accepted && !fleet.depots().isEmpty()
         ? accepted.with(estimate(source, accepted.compiled(), fleet, poll))
         : verdict;
+  }
+
+  /** Only a program that runs already may show that a column has the keys of a reference. */
+  private List<Diagnostic> keptKeys(Accepted accepted, Layout layout, FleetProfile fleet) {
+    if (layout.keptMillis() == Time.FOR_EVER
+        || genesis.schema().references().isEmpty()
+        || !(fleet.room().orElse(null) instanceof TallyRoom room)) {
+      return List.of();
+    }
+    Stream<Plan> readers =
+        room.fleet()
+            .runs()
+            .filter(run -> run.firstRead() != Time.FOR_EVER && !QuestionName.isQuestion(run.name()))
+            .map(run -> room.plans().apply(run).plan());
+    Plan plan = accepted.compiled().plan().decode(genesis.schema()).orElseThrow();
+    return KeptKeys.beside(plan, readers).stream().toList();
   }
 
   private Estimate estimate(

@@ -210,7 +210,9 @@ public final class TallyNode implements Tally {
             recovery::mayLackAnswers);
     restarts = new ProgramRestarts(host.clock(), catalog, plans, progressPoll, replacements);
     replanner = new Replanner(host.clock(), catalog, restarts);
-    purges = new PurgeReporter(host, catalog, this::purgedThrough);
+    purges =
+        new PurgeReporter(
+            host, catalog, this::purgedThrough, () -> health() instanceof Health.Serving);
     purges.follow(catalog.current());
     hosted =
         new HostedGenerations(

@@ -79,6 +79,14 @@ public interface Disk {
   /** Records durably that the node is whole again, so that none of those holds its latest data. */
   default void supersedeDamagedStores() {}
 
+  /** Whether the files of any of those may still be there. */
+  default boolean keepsDamagedStores() {
+    return false;
+  }
+
+  /** Has them deleted soon. */
+  default void eraseDamagedStores() {}
+
   /**
    * Whether the store cannot have gone back in time since {@link #markCurrent}. It is false
    * whenever the host cannot be sure, as after a restart of the whole machine.

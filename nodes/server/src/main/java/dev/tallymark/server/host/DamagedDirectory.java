@@ -151,16 +151,21 @@ final class DamagedDirectory implements DamagedStore, AutoCloseable {
     return suffix.matches("\\d{1,18}") ? Long.parseLong(suffix) : directory.toFile().lastModified();
   }
 
+  boolean mayExist() {
+    return !Files.notExists(directory);
+  }
+
   /** Any thread may call this. It then has nothing to give. */
   void erase() {
     try {
       if (Files.exists(directory)) {
         RocksPlace.deleteTree(directory);
-        LOG.warn("deleted {}, which has rows under an offsite limit", directory);
+        LOG.warn(
+            "deleted {}, which may have purged rows, or rows under an offsite limit", directory);
       }
     } catch (IOException e) {
       LOG.warn(
-          "could not delete {}, which has rows under an offsite limit: {}",
+          "could not delete {}, which may have purged rows, or rows under an offsite limit: {}",
           directory,
           e.toString());
     }

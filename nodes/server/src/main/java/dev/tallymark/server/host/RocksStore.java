@@ -68,6 +68,7 @@ final class RocksStore implements Store {
   private final AtomicLong written = new AtomicLong();
   private long writtenWhenTidied;
   private volatile List<DamagedDirectory> damaged = List.of();
+  private volatile boolean mustEraseDamaged;
 
   /** Null in a store that is only read. */
   private @Nullable SyncMark syncMark;
@@ -444,10 +445,10 @@ final class RocksStore implements Store {
     }
   }
 
-  /** They have rows under a limit, which cannot be taken out of them. */
+  /** They have rows under a limit, or purged ones, which cannot be taken out of them. */
   private void eraseOldDamagedStores() {
     for (DamagedDirectory directory : damaged) {
-      if (purges.hasOutlived(directory.setAsideAt())) {
+      if (mustEraseDamaged || purges.hasOutlived(directory.setAsideAt())) {
         directory.erase();
       }
     }
@@ -532,6 +533,16 @@ final class RocksStore implements Store {
   @Override
   public List<DamagedStore> damagedStores() {
     return List.copyOf(damaged);
+  }
+
+  @Override
+  public boolean keepsDamagedStores() {
+    return damaged.stream().anyMatch(DamagedDirectory::mayExist);
+  }
+
+  @Override
+  public void eraseDamagedStores() {
+    mustEraseDamaged = true;
   }
 
   @Override

@@ -112,6 +112,13 @@ public interface Store extends AutoCloseable {
 
   default void supersedeDamagedStores() {}
 
+  default boolean keepsDamagedStores() {
+    return false;
+  }
+
+  /** The next {@link #tidy} does it. */
+  default void eraseDamagedStores() {}
+
   /** See {@link dev.tallymark.node.Disk#isKnownToBeCurrent}. */
   default boolean isKnownToBeCurrent() {
     return false;

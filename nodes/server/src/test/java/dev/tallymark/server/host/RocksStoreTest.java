@@ -276,6 +276,24 @@ class RocksStoreTest {
     }
   }
 
+  @Test
+  void orWhenAPurgeAsksForThat() throws IOException {
+    byte[] row = "a customer who has left".getBytes(StandardCharsets.UTF_8);
+    try (Store store = new RocksPlace(data, RocksSettings.TALLY).open()) {
+      store.write(new Batch().put(bytes(9, 1), row));
+    }
+    Files.move(data.resolve("store"), data.resolve("damaged-1"));
+    try (Store store = new RocksPlace(data, RocksSettings.TALLY).open()) {
+      store.eraseDamagedStores();
+      assertThat(store.keepsDamagedStores()).isTrue();
+
+      store.tidy();
+
+      assertThat(filesWith(row)).isEmpty();
+      assertThat(store.keepsDamagedStores()).isFalse();
+    }
+  }
+
   private List<Path> filesWith(byte[] value) throws IOException {
     var found = new ArrayList<Path>();
     try (Stream<Path> all = Files.walk(data)) {

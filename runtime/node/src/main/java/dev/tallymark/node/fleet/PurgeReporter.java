@@ -5,6 +5,7 @@ import dev.tallymark.node.Erasure;
 import dev.tallymark.node.Host;
 import dev.tallymark.seal.Time;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -21,6 +22,7 @@ public final class PurgeReporter {
   private final Host host;
   private final Catalog catalog;
   private final LongSupplier dropped;
+  private final BooleanSupplier isMended;
   private final Alarm tick;
   private long erased = Time.NEVER;
 
@@ -36,8 +38,10 @@ public final class PurgeReporter {
   /**
    * @param dropped the time through which the node has deleted all ended rows. It falls when the
    *     node is given such rows again.
+   * @param isMended whether it has no more use for the damaged stores that it has set aside
    */
-  public PurgeReporter(Host host, Catalog catalog, LongSupplier dropped) {
+  public PurgeReporter(Host host, Catalog catalog, LongSupplier dropped, BooleanSupplier isMended) {
+    this.isMended = isMended;
     this.host = host;
     this.catalog = catalog;
     this.dropped = dropped;
@@ -62,6 +66,15 @@ public final class PurgeReporter {
     Retention retention = fleet.retention();
     long done = PurgeReports.doneThrough(fleet);
     long now = Math.min(dropped.getAsLong(), retention.purgedThrough());
+    if (retention.hasEndedRows() && host.disk().keepsDamagedStores()) {
+      // No row can be taken out of one. It may be a last copy until the node is whole again.
+      if (now == retention.purgedThrough()
+          && !PurgeReports.awaited(fleet).isEmpty()
+          && isMended.getAsBoolean()) {
+        host.disk().eraseDamagedStores();
+      }
+      now = Time.NEVER;
+    }
     erased = retention.hasEndedRows() ? Math.min(erased, now) : now;
     if (erasing.isPresent()) {
       erasing = OptionalLong.of(Math.min(erasing.getAsLong(), now));

@@ -115,6 +115,7 @@ class ErasureIT {
           assertThat(given).as(reader).containsExactlyInAnyOrderElementsOf(model(reader));
         }
       }
+      expectNoJoinThatKeepsWhatAnotherProgramLooksUp();
       expectNoRetentionBesideALateReader();
     }
   }
@@ -122,6 +123,17 @@ class ErasureIT {
   private boolean isPurgeReported() throws Exception {
     var reply = cluster.node("t0").as(cluster.adminToken()).insist("GET", "/v1/retention", "");
     return reply.is(200).json().path("purged_through").asLong(0) >= DELETED_AT;
+  }
+
+  private void expectNoJoinThatKeepsWhatAnotherProgramLooksUp() throws Exception {
+    Node node = cluster.node("t0");
+    String head = ".decl o(s: symbol) .output o o(s) :- ";
+    String since = "?local_work=shards&since=" + END;
+    String lookup = "scan{status: s, at: t}, bounded{customer: s} @ t.";
+    node.insist("PUT", "/v1/programs/lookup" + since, head + lookup).is(201);
+    String join = "scan{parcel: p, status: s}, booked{parcel: p}.";
+    assertThat(node.insist("PUT", "/v1/programs/join" + since, head + join).is(422).text())
+        .contains("keeps-erased");
   }
 
   private void expectNoRetentionBesideALateReader() throws Exception {
