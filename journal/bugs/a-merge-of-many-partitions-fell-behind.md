@@ -6,7 +6,7 @@
 
 **Cause.** The merge judged each record against the newest ends, and stopped at the first partition that ran dry below its end. Under steady traffic that is every partition. Those that still held a record were paused, so each poll refilled about one.
 
-**Fix.** A record is judged against the ends that were asked just after it was fetched, since an earlier change of its key lies below those. A partition is paused only once it holds 256 KiB.
+**Fix.** A record is judged against the ends that were asked just after it was fetched, since an earlier change of its key lies below those. A partition is paused only once it holds 256 KiB. Our first mend still stopped at the first record that had to wait, which let steady traffic starve a record that was stamped ahead. The other partitions now go on.
 
 **Test.** `ChangeFeedTest.steadyTraffic…`. In one run of the finder's script, none of 10,492 changes was put off, and none of 34 bookings was wrong.
 

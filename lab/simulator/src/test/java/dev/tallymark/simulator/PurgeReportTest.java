@@ -78,9 +78,14 @@ class PurgeReportTest {
         .isGreaterThanOrEqualTo(DELETED_AT);
   }
 
+  @Test
+  void aDamagedStoreThatANodeHasSetAsideGoesBeforeThat() {
+    alsoAtTheOtherNodes("office-a");
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"t0", "t2", "office-a", "office-b"})
-  void aDamagedStoreThatANodeHasSetAsideGoesBeforeThat(String name) {
+  @ValueSource(strings = {"t0", "t2", "office-b"})
+  void alsoAtTheOtherNodes(String name) {
     deploy("names", SHARED);
     closeAll(12_000);
     watch();

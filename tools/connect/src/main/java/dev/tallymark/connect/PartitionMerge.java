@@ -119,24 +119,29 @@ final class PartitionMerge {
     var heads =
         new PriorityQueue<TopicPartition>(
             Comparator.comparingLong(it -> queueOf(it).records.getFirst().record.timestamp()));
-    var dry = new ArrayList<TopicPartition>();
-    partitions.forEach(it -> (held.containsKey(it) ? heads : dry).add(it));
+    // Those that give no more for now. Their positions are of the first record that they keep.
+    var stopped = new ArrayList<TopicPartition>();
+    partitions.forEach(it -> (held.containsKey(it) ? heads : stopped).add(it));
     var cleared = new HashSet<Fetch>();
     while (heads.poll() instanceof TopicPartition partition) {
       Queue queue = queueOf(partition);
       Held next = queue.records.getFirst();
       // A partition that has no end there was added since.
       if (cleared.add(next.fetch)
-          && dry.stream()
+          && stopped.stream()
               .anyMatch(
                   it -> positions.getOrDefault(it, 0L) < next.fetch.ends.getOrDefault(it, 0L))) {
-        return;
+        // The others go on, or this one's traffic would starve a record that is stamped ahead.
+        positions.put(partition, next.record.offset());
+        stopped.add(partition);
+        cleared.clear();
+        continue;
       }
       taken.add(queue.records.removeFirst().record);
       queue.bytes -= next.bytes();
       if (queue.records.isEmpty()) {
         held.remove(partition);
-        dry.add(partition);
+        stopped.add(partition);
         cleared.clear();
       } else {
         heads.add(partition);

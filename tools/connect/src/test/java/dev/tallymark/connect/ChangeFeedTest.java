@@ -131,7 +131,7 @@ class ChangeFeedTest {
   }
 
   @Test
-  void steadyTrafficInManyPartitionsHoldsNoRecordForMoreThanOnePoll() {
+  void steadyTrafficInManyPartitionsHoldsNoRecordForLong() {
     var merge = new PartitionMerge();
     List<TopicPartition> all =
         IntStream.range(0, 60).mapToObj(it -> new TopicPartition("t", it)).toList();
@@ -142,7 +142,8 @@ class ChangeFeedTest {
         for (long at = positions.getOrDefault(one, 0L);
             at < poll && !merge.full().contains(one);
             at++) {
-          merge.add(one, List.of(writtenAt(one.partition(), at)));
+          boolean isStampedAhead = at == 3 && one.partition() < 2;
+          merge.add(one, List.of(writtenAt(one.partition(), at, isStampedAhead ? 600_000 : at)));
           positions.put(one, at + 1);
         }
       }
@@ -151,7 +152,7 @@ class ChangeFeedTest {
 
       taken += merge.take(all, _ -> ends, positions::get).size();
 
-      assertThat(taken).isGreaterThanOrEqualTo((poll - 1) * all.size());
+      assertThat(taken).isGreaterThanOrEqualTo((poll - 1) * all.size() - 4);
     }
   }
 
@@ -179,10 +180,15 @@ class ChangeFeedTest {
   }
 
   private static ConsumerRecord<byte[], byte[]> writtenAt(int partition, long timestamp) {
+    return writtenAt(partition, 0, timestamp);
+  }
+
+  private static ConsumerRecord<byte[], byte[]> writtenAt(
+      int partition, long offset, long timestamp) {
     return new ConsumerRecord<>(
         "t",
         partition,
-        0,
+        offset,
         timestamp,
         TimestampType.CREATE_TIME,
         -1,
