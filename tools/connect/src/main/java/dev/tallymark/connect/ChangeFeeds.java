@@ -48,6 +48,7 @@ final class ChangeFeeds {
   void begin(String topic, boolean isReset, Instant now) throws InterruptedException {
     if (has(topic) && (isReset || notes.get(topic, READ_AT).isEmpty())) {
       loading.add(topic);
+      readAt.put(topic, now);
       notes.set(topic, READ_AT, now.toString());
     }
   }
@@ -64,14 +65,20 @@ final class ChangeFeeds {
     }
   }
 
-  /** For a partition in which records have gone that were not read. */
-  void requireEveryTombstone(TopicPartition partition, Instant now) throws InterruptedException {
+  /**
+   * For a partition in which records have gone that were not read. A first reading counts from its
+   * beginning, since a key that it has stored may be deleted meanwhile.
+   *
+   * @param areNew whether some of them were written after this process had started
+   */
+  void requireEveryTombstone(TopicPartition partition, boolean areNew, Instant now)
+      throws InterruptedException {
     String topic = partition.topic();
-    Instant since = readAt.get(topic) instanceof Instant own ? own.plus(USUAL_LAG) : noted(topic);
-    if (!loading.contains(topic)
-        && Duration.between(since, now).compareTo(tombstonesStay.apply(topic)) > 0) {
+    Duration lag = areNew && loading.contains(topic) ? Duration.ZERO : USUAL_LAG;
+    Instant since = readAt.get(topic) instanceof Instant own ? own.plus(lag) : noted(topic);
+    if (Duration.between(since, now).compareTo(tombstonesStay.apply(topic)) > 0) {
       throw new Stop(
-          "%s was compacted while it went unread for longer than its delete.retention.ms, so deletions may be lost. To go on, reset the group's offsets. Then give the reference a snapshot of the whole table, which deletes those keys."
+          "%s was compacted while it went unread for longer than its delete.retention.ms, so deletions may be lost. To go on, reset the group's offsets. Then give the reference a snapshot of the whole table, which deletes those keys. If a first reading takes that long, raise that setting."
               .formatted(partition));
     }
   }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.LongUnaryOperator;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -76,6 +77,9 @@ final class Partitions {
 
   private final Map<String, Uuid> ids = new HashMap<>();
 
+  /** Where each partition ended when this process first saw it. */
+  private final Map<TopicPartition, Long> firstEnds = new HashMap<>();
+
   private KafkaConsumer<byte[], byte[]> consumer;
   private volatile Set<TopicPartition> known = Set.of();
 
@@ -129,6 +133,7 @@ final class Partitions {
     }
     var ends = new HashMap<TopicPartition, Long>();
     found.forEach((partition, end) -> ends.put(partition, end.written()));
+    ends.forEach(firstEnds::putIfAbsent);
     return ends;
   }
 
@@ -328,11 +333,14 @@ final class Partitions {
   private void requireNoGap(
       ConsumerRecords<byte[], byte[]> records, TopicPartition partition, long from)
       throws InterruptedException {
-    long read = records.records(partition).stream().filter(one -> one.offset() >= from).count();
+    LongUnaryOperator readFrom =
+        first -> records.records(partition).stream().filter(one -> one.offset() >= first).count();
     if (records.nextOffsets().get(partition) instanceof OffsetAndMetadata next
-        && next.offset() - from > read) {
+        && next.offset() - from > readFrom.applyAsLong(from)) {
       if (feeds.has(partition.topic())) {
-        feeds.requireEveryTombstone(partition, Instant.now());
+        long firstNew = Math.max(from, firstEnds.getOrDefault(partition, 0L));
+        boolean areNew = next.offset() - firstNew > readFrom.applyAsLong(firstNew);
+        feeds.requireEveryTombstone(partition, areNew, Instant.now());
         return;
       }
       throw new Stop(

@@ -102,14 +102,17 @@ class ChangeFeedTest {
   @Test
   void compactionStopsOnlyASourceThatMayHaveMissedATombstone() throws Exception {
     ChangeFeeds first = started(false, 0);
-    first.requireEveryTombstone(PARTITION, after(30));
-    first.haveBeenRead(after(30));
-    first.requireEveryTombstone(PARTITION, after(31));
-
-    started(false, 50).requireEveryTombstone(PARTITION, after(50));
-    assertThatThrownBy(() -> started(false, 60).requireEveryTombstone(PARTITION, after(60)))
+    first.requireEveryTombstone(PARTITION, true, after(23));
+    assertThatThrownBy(() -> first.requireEveryTombstone(PARTITION, false, after(30)))
+        .as("a first reading that was held up")
         .hasMessageContaining("deletions may be lost");
-    started(true, 61).requireEveryTombstone(PARTITION, after(61));
+    first.haveBeenRead(after(30));
+    first.requireEveryTombstone(PARTITION, false, after(31));
+
+    started(false, 50).requireEveryTombstone(PARTITION, false, after(50));
+    assertThatThrownBy(() -> started(false, 60).requireEveryTombstone(PARTITION, false, after(60)))
+        .hasMessageContaining("deletions may be lost");
+    started(true, 61).requireEveryTombstone(PARTITION, false, after(61));
   }
 
   @Test
