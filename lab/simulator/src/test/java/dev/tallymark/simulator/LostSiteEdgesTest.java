@@ -48,6 +48,27 @@ class LostSiteEdgesTest {
   }
 
   @Test
+  void norForTheTicksOfACloseThatOnlyItHasHeardOf() {
+    fleet.close(2 * HOUR, "d000", "d001", "d002");
+    var _ =
+        fleet
+            .world
+            .network()
+            .lose(
+                message -> site("d002").contains(message.from()) && message.topic() == Topic.FLOW);
+    fleet.close(5 * HOUR, "d002");
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+    fleet.world.run(30_000);
+    site("d002").forEach(node -> fleet.member(node).crash());
+    fleet.catalog.apply(new Change.WriteOffSite("d002", "fire", "admin"));
+    fleet.world.run(30_000);
+
+    assertThat(admin.replace(program, hits("depart"), 2 * HOUR))
+        .isEqualTo(Reviser.done(2 * HOUR, "hit"));
+  }
+
+  @Test
   void aBackupThatLacksAFactWhichStreamedAheadOfItsSealIsFoundOut() {
     expectOldCopyAfter(() -> {});
   }

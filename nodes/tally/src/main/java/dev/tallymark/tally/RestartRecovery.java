@@ -488,7 +488,14 @@ final class RestartRecovery {
     if (officeEnd != null && byName.containsKey(Reference.OFFICE)) {
       lengths.put(Reference.OFFICE, officeEnd.position());
     }
-    long horizon = ends.values().stream().mapToLong(LogEnd::horizon).max().orElse(Time.NEVER);
+    // The last closes of a site that is written off may have reached no twin, and never will.
+    List<String> lost = WrittenOffSites.of(catalog.current()).depots();
+    long horizon =
+        ends.entrySet().stream()
+            .filter(end -> !lost.contains(end.getKey()))
+            .mapToLong(end -> end.getValue().horizon())
+            .max()
+            .orElse(Time.NEVER);
     Cut closes =
         SiteRoster.of(sites, genesis.schema())
             .cutByName(
