@@ -39,7 +39,7 @@ The known issues listed these. The steps are for each fact, with 3,200 scans of 
 | a state that each scan replaces | Each scan was paired with all inserts since the last close, because their deletes come only at the close | `EarlierDelete`: a scan after an insert either deletes it or finds it deleted, so it is a witness at once | 801 and 398. At 16 times the scans, 419 |
 | `count distinct` and percentiles past 150,000 scans | The moving window had 32 MiB | A window that moves by under a 4,096th of itself may have more, until its lane is short of memory | |
 
-`ShapeCostsTest` allows each of the first three five times the steps for four times the scans, from 12,800 scans on. Below that the work for each scan still rises: in `eval`, "the next scan" takes 115, 157 and 167 steps a fact at 4,800, 19,200 and 76,800 scans. We first put the test at the smallest of those sizes, where it failed. `SlidingWindowTest.butNotIfItOnlyCrawls` has the last. `AnswersOfBusyKeysTest` checks the answers against a search of all pairs, with rows in any order.
+`ShapeCostsTest` runs each of the first three at [five sizes](../the-long-checks-of-formats-11.md#what-they-said-of-the-changed-checkers), and allows five times the steps for the last fourfold. Below that the work for each scan still rises: in `eval`, "the next scan" takes 115, 157 and 167 steps a fact at 4,800, 19,200 and 76,800 scans. We first put the test at the smallest of those sizes, where it failed. `SlidingWindowTest.butNotIfItOnlyCrawls` has the last. `AnswersOfBusyKeysTest` checks the answers against a search of all pairs, with rows in any order.
 
 **Still open.** A delete that compares the tuple with the scan, as in `s != status`, has a witness only for one tuple at a time, so no bisection applies. A counter pairs its `!c(p, _) @ t` with all inserts since the last close. The row's other part, an edit of a large state on a node's first thread, was not touched here.
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.plan.Plan;
 import dev.tallymark.bench.eval.Cookbook.Recipe;
 import dev.tallymark.bench.eval.ShapeCosts.Growth;
 import dev.tallymark.bench.eval.ShapeCosts.Subject;
@@ -182,17 +183,28 @@ class ShapeCostsTest {
             + reader);
   }
 
-  /** The work for each row rises until the key has outgrown the first tries of its searches. */
+  /**
+   * From 250 scans to 256 times as many, no size is a cliff, and in the end the steps for each scan
+   * have stopped rising. Pairs would make them four times as many at each size.
+   */
   private static void assertLinearInOneParcel(String program) throws IOException {
     Schema schema = ShapeCosts.schemaOf(HOME.resolve("examples/cookbook"));
-    var subject =
-        new Subject(
-            new Source("program", program),
-            Workload.of(schema, Cookbook.traffic(1_600, ShapeCosts.HOURS, 1)),
-            Workload.of(schema, Cookbook.traffic(6_400, ShapeCosts.HOURS, 1)));
+    var loads = new ArrayList<Workload>();
+    for (int journeys = 25; journeys <= 6_400; journeys *= 4) {
+      loads.add(Workload.of(schema, Cookbook.traffic(journeys, ShapeCosts.HOURS, 1)));
+    }
     for (Way way : WAYS) {
-      Growth growth = subject.growth(way);
-      assertThat(growth.large().steps()).as("%s", way).isLessThan(5 * growth.small().steps());
+      var each = new ArrayList<Double>();
+      for (Workload load : loads) {
+        Plan plan = new Subject(new Source("program", program), load, load).plan(way);
+        long steps = StepCount.of(plan, way == Way.EVAL ? 0 : 2, load, Long.MAX_VALUE).steps();
+        each.add(steps / (double) load.facts());
+      }
+      for (int size = 1; size < each.size(); size++) {
+        assertThat(each.get(size) / each.get(size - 1))
+            .as("%s: %s", way, each)
+            .isLessThan(size + 1 < each.size() ? MOST_GROWTH : 1.25);
+      }
     }
   }
 
