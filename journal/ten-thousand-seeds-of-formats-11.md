@@ -25,13 +25,13 @@ Any change to the nodes' messages makes every seed play differently, so a seed t
 | 10530206, 67530543, 67530656 | the same | probably the same | **open**, not replayed |
 | 67530517, 67530742, 900530752 | a program is suspended, "since another version of Tallymark planned it" | In the first, every tally disk was lost during a catch-up. Depots keep only a plan's digest, and a catch-up cannot be planned again by itself. The other two are probably alike | **open.** With that one alarm ignored, all three pass to their ends |
 | 67530545 | a resharding does not move three runs | After a write-off and old tally disks they went on from times that no depot had closed yet, in the midst of changes of priority | **open.** It is not known whether a further close ends it |
-| 900530364 | an edit never succeeds | It gets "unsure" every 5 s after a write-off, while all nodes are whole and no program has a progress | **open**, not traced |
+| 900530364 | an edit never succeeds | product: [a restarted node waited for the close of a lost site](bugs/a-restarted-node-waited-for-a-lost-sites-close.md) | fixed, replayed |
 | 7530660, 7530944, 8530074, 8530116, 8530697, 8530803 | a version gives a row of another's time | true rows that caught up, and that nobody had waited on | [some forms were fixed, and some are left](bugs/rows-caught-up-that-nobody-waited-on.md). Not replayed |
 
 ## The simulator's patience on thin lines
 
 It allowed a fixed time for everything, although a row of 40 KB takes 1.3 s on its thinnest line, for each twin and lane. More patience for all would have hidden the first row of the table, which looked just the same.
-So its clock now stands still only for as long as the busiest line needs for the **first copy** of each message of 2 KB or more. Repeats and short requests earn nothing, and seeds with no lines play as before.
+So its clock now stands still only for as long as the busiest line needs for the **first copy** of each message of 2 KB or more. Repeats and short requests earn nothing, and seeds with no lines play as before. That had no cap at first. A line now earns at most the time for two copies of the workload's long values for each program, so nine seeds in ten earn none.
 What told the two apart was a count of each line's bytes by topic and direction.
 
 ## What later seeds showed

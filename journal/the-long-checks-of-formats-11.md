@@ -66,14 +66,35 @@ Two independent, model-written tests tried the fixes on real processes while the
 
 ## What they said of the changed checkers
 
-Most are as strict as before. These are not, and are still so:
+Most were as strict as before. These were not. A model that had written none of them then changed them as follows.
 
-| checker | what it lets pass |
+| checker | what it let pass | what it demands now | beside 1ba85ae45 |
+| --- | --- | --- | --- |
+| the simulator's `Lines` | A deadline that grew with the product's own large messages, with no cap | A line earns at most the time for two copies of the workload's long values for each program | The same in the nine seeds of ten that have no long values. The others have more time, since one row takes 1.3 s on the thinnest line |
+| the simulator's `Comparison` | Differing versions for some rows that waited for every depot. It took their need from the answer | Versions differ only if the later one gives the row from facts of its own time while some depot never closes. The oracle and a single engine say that, and no field of the answer does | The guarantee's own words. It then demanded one version for streamed rows too, which [no fleet can give](bugs/m15-an-answer-changed-its-version.md#why-nodes-may-still-differ-for-a-streamed-row) |
+| the simulator's `Judge` and `Expiries` | Any suspension of a changed program by a write-off | The run began before the write-off, reads that site's times, and had not saved the site's log as far as it reached at the change (`MissedSites`). `Expiries` excuses only that suspension | The product then went on without those facts. Every other suspension fails as it did |
+| the simulator's `NewVersions` | Any refusal that named a site which is written off | By the oracle, the old or the new text may still wait on a fact of that site's times | That refusal then said "expired", which passed under any retention |
+| the simulator's `Priorities` | A run that stayed in its lane by the product's record of what had expired | Also, by the oracle, it may need facts that the retention and the simulator's record of closes let go | It then allowed none to stay, which the manual does |
+| `ChangeChecker` | A refusal for any open wait on an expired fact. The product's planner picked the excuse | The oracle's causes of 1ba85ae45, and the remedy must succeed too. So the planner can only make it fail | Stricter. Its leave for a wide catch-up is as it was |
+| `ShapeCostsTest` | Its case of witnesses had been moved to a size at which it passed | At five sizes from 250 to 66,000 scans, no step is a cliff, and the work for each scan has stopped rising | The case is newer. See below |
+| the promise check of reshardings | A 409 for a reader of all history under a retention | A fact may have expired | |
+
+**What is still taken from the product.** The single engine is the product's, as it is wherever the oracle cannot read a wait off the rules. `MissedSites` reads a twin's saved positions from its disk, as `Expiries` does.
+
+**The product is linear there, but only from some thousands of scans of one parcel on.** These are the steps for each scan in `eval`, where they rise most. Five times the work for four times the scans does not hold at every size.
+
+| scans | 259 | 1,039 | 4,163 | 16,630 | 66,527 | 266,263 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| `bottom(3)` with witnesses | 103 | 172 | 206 | 218 | 254 | 270 |
+| "the next scan" with witnesses | 71 | 77 | 100 | 150 | 167 | 164 |
+| a read of a state that each scan replaces | 51 | 111 | 204 | 309 | 337 | 340 |
+
+The stricter `Comparison` forbids one case that the product has: a row after a change that has waited for every depot only up to a time before it. `NodesAgreeTest` pins that. To hold such a row back would make it wait for closes that it does not need.
+
+| other changed tests | verdict |
 | --- | --- |
-| the simulator's `Lines` | Its deadline grows with the product's own large messages, with no cap. Data that is sent again in other batches earns time |
-| the simulator's `Comparison` | Differing versions for some rows that waited for every depot. It takes their need from the product |
-| the simulator's `Judge` and `Expiries` | A suspension by a write-off, without asking whether the site was silent at the change |
-| the simulator's `NewVersions` and `Priorities` | Any refusal that names a site which is written off, and a run that stays by the product's own record of what has expired |
-| `ShapeCostsTest` | Its new case of witnesses failed at 600 journeys, where the work grows 5.5 times for a limit of 5. It now has 1,600, and still catches quadratic work |
-| `ChangeChecker` | A refusal for any open wait on an expired fact, and the wide catch-up. It asks the product's planner which excuse applies |
-| the promise check of reshardings | A 409 for a reader of all history under a retention, without a look at whether a fact had expired |
+| `ReportChanges` | As strict. The older shapes draw as they did. Two of the ten new ones get no lateness, since they would take a minute to plan |
+| `LikelySlipsTest` | Stricter. Two known bugs are now demanded |
+| `QuestionsOfAddedStreamsTest` | As strict, with one more test |
+| `JoinQuorumTest` | As strict. Its old rule was changed so that the row still waits at the gate, and no assertion was |
+| `StoredFleetsIT` | Laxer in one case. Before it reshards 9/expired-facts, it demands the refusal and deletes two readers of all history, so their later answers are checked only in the run with no resharding. Its new check of expiry is stricter |

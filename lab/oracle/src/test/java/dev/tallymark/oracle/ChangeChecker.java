@@ -162,14 +162,27 @@ final class ChangeChecker {
   }
 
   /**
-   * The new rules lack facts of their own. Or the old ones may be waiting on a fact that is gone,
-   * and the remedy, which is to give that up, succeeds.
+   * The oracle alone must find a cause. And where that is only an old wait, the remedy, which is to
+   * give it up, must succeed. Where the remedy does, the cause must be such a wait.
    */
   private static boolean isRightlyRefused(VersionChain.Refusal refusal, long retention) {
     Step step = refusal.step();
-    return refusal.passesWithNoHandover()
-        ? waitsOnAnExpiredFact(refusal, retention) || isSuspendedBeforeADeadline(refusal, retention)
-        : readsAllHistory(step, step.beginning().from()) || listsALongerWait(step, retention);
+    long at = step.beginning().from();
+    boolean lacksItsOwnFacts = readsAllHistory(step, at) || listsALongerWait(step, retention);
+    if (!refusal.passesWithNoHandover()) {
+      return lacksItsOwnFacts;
+    }
+    return isSuspendedBeforeADeadline(refusal, retention)
+        || (waitsOnAnExpiredFact(refusal, retention)
+            && (lacksItsOwnFacts
+                || readsAllHistory(refusal.old(), at)
+                || changesItsLateness(refusal)));
+  }
+
+  /** With another lateness, the old version's open waits say nothing of the late facts. */
+  private static boolean changesItsLateness(VersionChain.Refusal refusal) {
+    return refusal.step().version().program().contains(".late")
+        != refusal.old().version().program().contains(".late");
   }
 
   private static boolean waitsOnAnExpiredFact(VersionChain.Refusal refusal, long retention) {

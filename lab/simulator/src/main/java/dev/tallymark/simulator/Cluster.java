@@ -16,6 +16,7 @@ import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.fleet.UnknownPast;
 import dev.tallymark.node.fleet.WriteOff;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.TallyNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -42,6 +44,7 @@ final class Cluster {
   private final List<BiConsumer<Fleet, Fleet>> watchers = new ArrayList<>();
   private final Expiries expiries = new Expiries(this);
   private final Copies copies = new Copies(this);
+  private final MissedSites missedSites = new MissedSites(this);
 
   /** By program, the times of the changes whose replies have warned of a wide catch-up. */
   private final Map<String, Set<Long>> wideCatchUps = new HashMap<>();
@@ -116,6 +119,7 @@ final class Cluster {
 
   /** Its machines never run again. */
   void destroy(DepotRecord depot) {
+    missedSites.destroyed(depot);
     depot.lose();
     for (Machine<Node.AtDepot> machine : List.copyOf(depot.machines())) {
       remove(machine.name());
@@ -226,6 +230,31 @@ final class Cluster {
     return copies;
   }
 
+  long horizon() {
+    return depots.values().stream().mapToLong(DepotRecord::horizon).max().orElseThrow();
+  }
+
+  MissedSites missedSites() {
+    return missedSites;
+  }
+
+  /**
+   * The clock through which the operator lets facts expire, by the simulator's record of closes.
+   */
+  long mayHaveExpiredThrough() {
+    long horizon = horizon();
+    OptionalLong kept = genesis.fleet().retention().factsMillis();
+    return kept.isEmpty() || horizon == Time.NEVER ? Time.NEVER : horizon - kept.getAsLong();
+  }
+
+  /** The latest clock that a fact may have which a change of that program has to do without. */
+  long mayLackFactsThrough(long origin, Fleet fleet) {
+    return depots.values().stream()
+        .filter(depot -> isWrittenOff(depot.name()))
+        .mapToLong(depot -> lastPossibleClose(depot, origin, fleet))
+        .reduce(mayHaveExpiredThrough(), Math::max);
+  }
+
   Fleet newestFleet() {
     return fleets.lastEntry().getValue();
   }
@@ -265,6 +294,9 @@ final class Cluster {
         .values()
         .forEach(table -> genesis.knownStatics().learn(table.rows()));
     Fleet known = fleets.putIfAbsent(fleet.version(), fleet);
+    if (known == null) {
+      missedSites.note(fleet);
+    }
     if (known == null && fleets.get(fleet.version() - 1) instanceof Fleet before) {
       watchers.forEach(watcher -> watcher.accept(before, fleet));
     }

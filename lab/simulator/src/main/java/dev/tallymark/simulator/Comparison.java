@@ -1,7 +1,6 @@
 package dev.tallymark.simulator;
 
 import dev.tallymark.fakes.Machine;
-import dev.tallymark.seal.Depots;
 import dev.tallymark.seal.Time;
 import dev.tallymark.tally.Tally;
 import java.util.ArrayList;
@@ -19,7 +18,10 @@ final class Comparison {
 
   private Comparison() {}
 
-  /** The rows that one node has and another lacks, or has from another version. */
+  /**
+   * The rows that one node has and another lacks, or has from another version. Only a streamed row
+   * may bear two.
+   */
   static Stream<String> differences(Cluster cluster, Judge judge) {
     List<AtNode> nodes = cluster.tallies().stream().map(machine -> read(machine, judge)).toList();
     var differences = new ArrayList<String>();
@@ -31,7 +33,9 @@ final class Comparison {
               boolean same =
                   (there != null
                           && (there.version() == answer.version()
-                              || mayDiffer(answer, there, judge)))
+                              || judge
+                                  .models()
+                                  .isStreamed(row, Math.max(answer.version(), there.version()))))
                       || judge.mayHaveExpired(
                           row, Math.max(one.expiredThrough, other.expiredThrough));
               if (!same) {
@@ -49,20 +53,6 @@ final class Comparison {
       }
     }
     return differences.stream();
-  }
-
-  /**
-   * The guarantees have all nodes agree for totals, rows that catch up, and answers that wait for
-   * every depot. So do those of tables alone, which wait for no depot under any version.
-   */
-  private static boolean mayDiffer(Tally.Answer one, Tally.Answer other, Judge judge) {
-    Tally.Answer later = one.version() < other.version() ? other : one;
-    long began = judge.models().version(later.version()).from();
-    return !(one.stamp() == Time.NEVER && other.stamp() == Time.NEVER)
-        && !later.catchUp()
-        && !judge.models().of(later.version()).mayBeAReport(later.relation().name())
-        && later.need().parts().stream()
-            .allMatch(part -> part.through() < began || part.depots() instanceof Depots.Named);
   }
 
   private static AtNode read(Machine<Node.AtTally> machine, Judge judge) {

@@ -84,6 +84,10 @@ final class DepotRecord {
     return facts;
   }
 
+  long length() {
+    return digests.size();
+  }
+
   long closed(int stream) {
     return closes.get(stream).lastKey();
   }

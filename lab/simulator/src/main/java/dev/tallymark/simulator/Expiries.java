@@ -81,11 +81,11 @@ final class Expiries {
 
   /** A suspended run holds no fact back. */
   private boolean hasMissedASite(Deployment run) {
-    return run.id() != run.origin()
-        && cluster.readsWrittenOffFacts(run.origin(), run.since())
-        && cluster.tallies().stream()
-            .filter(Machine::isUp)
-            .anyMatch(machine -> machine.node().tally().suspended(run).isPresent());
+    return cluster.tallies().stream()
+        .filter(Machine::isUp)
+        .flatMap(machine -> machine.node().tally().suspended(run).stream())
+        .flatMap(reason -> MissedSites.namedIn(reason).stream())
+        .anyMatch(depot -> cluster.missedSites().mayHaveMissed(run, depot));
   }
 
   private void checkSaved(String depot, long position, Deployment program, int shard) {

@@ -7,6 +7,7 @@ import dev.tallymark.seal.Cut;
 import dev.tallymark.seal.Roster;
 import dev.tallymark.seal.Time;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,6 +36,21 @@ record Heard(List<Fact> facts, SortedMap<String, List<Long>> closes, long horizo
       depot.facts().stream().filter(fact -> fact.clock() <= limit).forEach(facts::add);
       horizon = Math.max(horizon, Math.min(limit, depot.horizon()));
     }
+    return new Heard(facts, closes, horizon);
+  }
+
+  /** All that was ever committed, in a fleet with one more depot, which has closed nothing. */
+  static Heard besideASilentDepot(Cluster cluster) {
+    var facts = new ArrayList<Fact>();
+    var closes = new TreeMap<String, List<Long>>();
+    int streams = Revisions.NEWEST.streams().size();
+    long horizon = Time.NEVER;
+    for (DepotRecord depot : cluster.depots().values()) {
+      facts.addAll(depot.facts());
+      closes.put(depot.name(), Collections.nCopies(streams, Time.FOR_EVER));
+      horizon = Math.max(horizon, depot.horizon());
+    }
+    closes.put("silent", Collections.nCopies(streams, Time.NEVER));
     return new Heard(facts, closes, horizon);
   }
 

@@ -29,8 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +38,6 @@ import org.jspecify.annotations.Nullable;
  * judged then. The rest is noted, and judged once the last fact and the last depot are known.
  */
 final class Judge {
-  private static final Pattern MISSED = Pattern.compile("^it was changed while (\\w+)");
-
   record Row(String relation, List<Object> values) {}
 
   private record Given(Row row, int version, boolean catchesUp) {}
@@ -117,9 +113,7 @@ final class Judge {
       lostByVersion = cluster.newestFleet().version();
       return;
     }
-    if (MISSED.matcher(reason) instanceof Matcher site
-        && site.find()
-        && wasChangedWithout(site.group(1))) {
+    if (MissedSites.namedIn(reason).filter(this::wasChangedWithout).isPresent()) {
       lostByVersion = cluster.newestFleet().version();
       hasMissedASite = true;
       return;
@@ -138,13 +132,11 @@ final class Judge {
     suspensions++;
   }
 
-  /** Whether a later run of it reads facts of that site, and the site is written off. */
   private boolean wasChangedWithout(String depot) {
-    return cluster.isWrittenOff(depot)
-        && cluster.fleets().values().stream()
-            .flatMap(Fleet::restartable)
-            .filter(run -> run.origin() == program.origin() && run.id() != run.origin())
-            .anyMatch(run -> cluster.readsWrittenOffFacts(run.origin(), run.since()));
+    return cluster.fleets().values().stream()
+        .flatMap(Fleet::restartable)
+        .filter(run -> run.origin() == program.origin())
+        .anyMatch(run -> cluster.missedSites().mayHaveMissed(run, depot));
   }
 
   boolean hasMissedASite() {

@@ -27,6 +27,8 @@ final class Lines {
   /** Shorter messages are requests and replies, whose time on a line is no excuse. */
   private static final int BULK_BYTES = 2 << 10;
 
+  private static final int TWINS = 2;
+
   private record Way(String depot, boolean isUp) {}
 
   private record Body(String from, String to, int length, int hash) {}
@@ -37,13 +39,15 @@ final class Lines {
   private final boolean on;
   private final Dice dice;
   private final Cluster cluster;
+  private final List<Judge> judges;
   private final Consumer<String> tell;
   private final RepeatMeter sinceHealed = new RepeatMeter();
 
-  Lines(long seed, Cluster cluster, Consumer<String> tell) {
+  Lines(long seed, Cluster cluster, List<Judge> judges, Consumer<String> tell) {
     on = isDrawnIn(seed);
     dice = new Dice(new SplittableRandom(seed ^ 0x119E5));
     this.cluster = cluster;
+    this.judges = judges;
     this.tell = tell;
   }
 
@@ -75,7 +79,8 @@ final class Lines {
 
   /**
    * Tells how long the busiest line has needed from now on for bulk that it had not carried before.
-   * No node can be blamed for that time. A repeat earns none.
+   * No node can be blamed for that time. A repeat earns none, and neither does more bulk than the
+   * facts explain.
    */
   LongSupplier stopwatch() {
     var before = new HashMap<>(neededMillis);
@@ -96,8 +101,26 @@ final class Lines {
             new Body(message.from(), message.to(), length, Arrays.hashCode(message.body())))) {
       var way = new Way(from.or(() -> to).orElseThrow().name(), from.isPresent());
       long rate = requireNonNull(specs.get(way.depot)).bytesASecond();
-      neededMillis.merge(way, 1_000L * length / rate, Long::sum);
+      long most = 1_000L * mostBulk() / rate;
+      long before = neededMillis.getOrDefault(way, 0L);
+      neededMillis.put(way, Math.max(before, Math.min(most, before + 1_000L * length / rate)));
     }
+  }
+
+  /**
+   * Each program may need each long value at two twins, and any depot may have to disclose it. That
+   * comes from the workload alone, so a seed with no long values has no more time than one with no
+   * lines.
+   */
+  private long mostBulk() {
+    long bytes =
+        cluster.depots().values().stream()
+            .flatMap(depot -> depot.facts().stream())
+            .flatMap(fact -> fact.values().stream())
+            .mapToLong(value -> value instanceof String text ? text.length() : 0)
+            .filter(length -> length >= BULK_BYTES)
+            .sum();
+    return bytes * TWINS * judges.size();
   }
 
   private void checkRepeats() {

@@ -26,7 +26,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -65,6 +65,9 @@ final class NewVersions {
       """;
 
   private static final int LONG_WINDOW = 9;
+
+  /** The catalog's version at a call, and the time that it named, or else the latest close. */
+  private record Asked(long version, long time, Optional<String> source) {}
 
   private final Dice dice;
   private final Cluster cluster;
@@ -167,11 +170,12 @@ final class NewVersions {
       Optional<String> source,
       OptionalLong at,
       BiConsumer<Node.AtTally, Consumer<ReplaceOutcome>> call) {
-    var askedUnder = new AtomicLong();
+    var asked = new AtomicReference<>(new Asked(0, Time.NEVER, source));
     operator.<ReplaceOutcome>call(
         delay,
         (node, done) -> {
-          askedUnder.set(node.catalog().current().version());
+          asked.set(
+              new Asked(node.catalog().current().version(), at.orElse(cluster.horizon()), source));
           call.accept(node, done);
         },
         outcome ->
@@ -184,6 +188,7 @@ final class NewVersions {
                 || outcome instanceof ReplaceOutcome.Refused),
         outcome -> {
           tell.accept("%s at %s: %s".formatted(what, at, outcome));
+          Asked last = requireNonNull(asked.get());
           switch (outcome) {
             case ReplaceOutcome.Done(long time, var programs, var warnings) -> {
               for (String name : programs) {
@@ -193,7 +198,7 @@ final class NewVersions {
                 Violation.check(
                     warnings.stream()
                         .filter(one -> one.startsWith("`" + name + "` is suspended"))
-                        .allMatch(one -> mayKeepFromStarting(name, one, askedUnder.get())),
+                        .allMatch(one -> mayKeepFromStarting(name, one, last)),
                     "a table suspends only a reader whose facts are gone",
                     warnings);
               }
@@ -208,7 +213,7 @@ final class NewVersions {
                   reasons.entrySet().stream()
                       .allMatch(
                           one ->
-                              mayKeepFromStarting(one.getKey(), one.getValue(), askedUnder.get())
+                              mayKeepFromStarting(one.getKey(), one.getValue(), last)
                                   || putsOffAnEdit(one.getKey(), one.getValue(), at)
                                   || source
                                       .filter(
@@ -224,7 +229,7 @@ final class NewVersions {
         });
   }
 
-  private boolean mayKeepFromStarting(String name, String reason, long askedUnder) {
+  private boolean mayKeepFromStarting(String name, String reason, Asked asked) {
     if (reason.contains("which `local_work=depots` forbids")) {
       return cluster.fleets().values().stream()
           .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
@@ -249,17 +254,32 @@ final class NewVersions {
               .flatMap(fleet -> Stream.ofNullable(fleet.programs().get(name)))
               .anyMatch(
                   program ->
-                      cluster.fleets().tailMap(askedUnder).values().stream()
+                      cluster.fleets().tailMap(asked.version).values().stream()
                           .anyMatch(
                               fleet -> cluster.changeReadsWrittenOffFacts(program, since, fleet)));
     }
     Matcher awaited = LOST_WAITS.matcher(reason);
-    if (awaited.find()) {
-      return cluster.isWrittenOff(awaited.group(1));
+    if (awaited.find()
+        && cluster.isWrittenOff(awaited.group(1))
+        && mayWaitOnLostFacts(name, asked)) {
+      return true;
     }
     Retention retention = cluster.newestFleet().retention();
     return reason.contains("expired")
         && (retention.expiredThrough() != Time.NEVER || retention.answersMillis().isPresent());
+  }
+
+  /**
+   * By the oracle, from the texts and the tables. The site's facts are not for the fleet to know.
+   */
+  private boolean mayWaitOnLostFacts(String name, Asked asked) {
+    Fleet fleet = requireNonNull(cluster.fleets().floorEntry(asked.version)).getValue();
+    return judgesOf(name)
+        .anyMatch(
+            judge -> {
+              long lost = cluster.mayLackFactsThrough(judge.program().origin(), fleet);
+              return judge.models().mayNeedFactsThrough(lost, asked.time, asked.source);
+            });
   }
 
   private boolean putsOffAnEdit(String name, String reason, OptionalLong at) {

@@ -4,8 +4,11 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Priority;
+import dev.tallymark.seal.Time;
 import dev.tallymark.tally.RestartOutcome;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -17,6 +20,7 @@ final class Priorities {
   private final Cluster cluster;
   private final Operator operator;
   private final Shape shape;
+  private final List<Judge> judges;
   private final Consumer<String> tell;
   private final BiFunction<Deployment, Fleet, @Nullable Deployment> stillRunning;
   private final boolean allNormal;
@@ -30,6 +34,7 @@ final class Priorities {
       Cluster cluster,
       Operator operator,
       Shape shape,
+      List<Judge> judges,
       Consumer<String> tell,
       BiFunction<Deployment, Fleet, @Nullable Deployment> stillRunning) {
     this.stillRunning = stillRunning;
@@ -37,6 +42,7 @@ final class Priorities {
     this.cluster = cluster;
     this.operator = operator;
     this.shape = shape;
+    this.judges = judges;
     this.tell = tell;
     // Programs share most when they are in one lane.
     allNormal = dice.percent(50);
@@ -93,9 +99,18 @@ final class Priorities {
 
   /** Once its facts are gone, a program moves as a new version, and the old one cannot follow. */
   private boolean endsWhereItIs(Deployment run, Deployment program) {
+    long gone = cluster.mayLackFactsThrough(run.origin(), cluster.newestFleet());
     return run.tenure().version() < program.tenure().version()
         && (!cluster.newestFleet().retention().hasAllSince(run.since())
-            || cluster.readsWrittenOffFacts(run.origin(), run.since()));
+            || cluster.readsWrittenOffFacts(run.origin(), run.since()))
+        && gone != Time.NEVER
+        && judges.stream()
+            .filter(judge -> judge.program().origin() == run.origin())
+            .anyMatch(
+                judge ->
+                    judge
+                        .models()
+                        .mayNeedFactsThrough(gone, run.tenure().from(), Optional.empty()));
   }
 
   void report(Map<String, Long> seen) {

@@ -174,6 +174,11 @@ final class ProgramModel {
         output, _ -> !oracle.derivations(List.of(), Time.NEVER).waitsOf(output).totals().isEmpty());
   }
 
+  boolean mayLookBack(long time, long clock) {
+    Derivations bare = oracle.derivations(List.of(), Time.NEVER);
+    return outputs().stream().anyMatch(output -> bare.waitsOf(output).mayLookBack(time, clock));
+  }
+
   boolean showsItsGroups(String output) {
     return oracle.derivations(List.of(), Time.NEVER).waitsOf(output).showsItsGroups();
   }

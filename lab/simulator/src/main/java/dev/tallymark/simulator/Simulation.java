@@ -105,8 +105,9 @@ public final class Simulation {
     turnover = new Turnover(seed, cluster, shape, operator, this::tell);
     reshardings = new Reshardings(seed, cluster, shape, operator, this::tell);
     drills = new Drills(seed, cluster, shape, this::tell);
-    lines = new Lines(seed, cluster, this::tell);
-    priorities = new Priorities(seed, cluster, operator, shape, this::tell, this::stillRunning);
+    lines = new Lines(seed, cluster, judges, this::tell);
+    priorities =
+        new Priorities(seed, cluster, operator, shape, judges, this::tell, this::stillRunning);
     versions = new NewVersions(seed, cluster, workload, operator, shape, judges, this::tell);
   }
 

@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.ProgramVersion;
 import dev.tallymark.node.fleet.StaticTable;
 import dev.tallymark.oracle.change.Beginning;
+import dev.tallymark.oracle.naive.WaitBounds;
 import dev.tallymark.seal.Time;
 import dev.tallymark.simulator.Judge.Row;
 import java.util.ArrayList;
@@ -18,11 +19,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +119,28 @@ final class VersionModels {
 
   boolean isInModel(Row row, int number) {
     return of(number).followingFrom(Time.FOR_EVER).contains(row);
+  }
+
+  /** Whether that version gives it from facts of its own time, though some depot never closes. */
+  boolean isStreamed(Row row, int number) {
+    ProgramModel model = of(number);
+    return !model.mayBeAReport(row.relation())
+        && isInModel(row, number)
+        && model
+            .givenFrom(Heard.besideASilentDepot(cluster), beginningOf(number), Time.FOR_EVER)
+            .contains(row);
+  }
+
+  /** Whether some version, or its edit, may at that time still need a fact with such a clock. */
+  boolean mayNeedFactsThrough(long clock, long time, Optional<String> edit) {
+    long from = Math.clamp(time, WaitBounds.LONG_AGO / 2, -WaitBounds.LONG_AGO);
+    long firstKept = Math.clamp(clock, WaitBounds.LONG_AGO, -WaitBounds.LONG_AGO) + 1;
+    return Stream.concat(
+            history().stream().map(one -> of(one.number())),
+            edit
+                .map(text -> model(history().getLast().withSource(text), time, lastFleet()))
+                .stream())
+        .anyMatch(model -> model.mayLookBack(from, firstKept));
   }
 
   /** Whether that version may give it. One that was overridden before it began gives nothing. */
@@ -271,7 +296,7 @@ final class VersionModels {
         _ -> new ProgramModel(cluster, version, since, statics));
   }
 
-  ProgramVersion version(int number) {
+  private ProgramVersion version(int number) {
     return history().stream()
         .filter(one -> one.number() == number)
         .findFirst()
