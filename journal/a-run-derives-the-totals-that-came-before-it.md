@@ -28,4 +28,4 @@ Only the last was built.
 
 **Cost.** Only a report with no key whose wait a table or a lateness has moved gets a guard. It evaluates its rules once more for each forerunner, over the facts around the change, and reads up to 26 hours further back, or 51 for a label. Each later row costs one lookup in a relation that no longer grows. A table that only gains rows makes no guard. None of this was timed.
 
-**What is left.** [Minima and windows that only a table dates](bugs/tables-gave-second-totals-in-silence.md) got their guards later. An edit of the rules has none, for which "the same group" would be a guess, so it is still refused. `why` does not know of the guard, and calls such a total derived.
+**What is left.** [Minima and windows that only a table dates](bugs/tables-gave-second-totals-in-silence.md) got their guards later. [One that leaves the windows alone](bugs/an-edit-dropped-a-tables-guard.md) keeps them. An edit that moves a window has none, for which "the same group" would be a guess, so it is still refused. `why` does not know of the guard, and calls such a total derived.

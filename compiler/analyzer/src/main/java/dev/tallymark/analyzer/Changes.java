@@ -158,7 +158,7 @@ public final class Changes {
   /**
    * The earlier versions that a run guards against.
    *
-   * @param areTooFew whether there are more within its look-back than could be planned
+   * @param areTooFew whether it needs another within its look-back, and can have none
    */
   public record Guards(List<Forerunner> planned, boolean areTooFew) {
     public static final Guards NONE = new Guards(List.of(), false);
@@ -180,6 +180,7 @@ public final class Changes {
       Layout layout) {
     var found = new ArrayList<Forerunner>();
     long first = Time.NEVER;
+    boolean lacksOne = false;
     for (int i = 0; i < earlier.size() && found.size() <= MOST_FORERUNNERS; i++) {
       VersionRules.Ended old = earlier.get(i);
       // If no recent version has other windows, only one that is guarded against already can.
@@ -187,13 +188,14 @@ public final class Changes {
           i < RECENT_VERSIONS
               || !found.isEmpty()
               || guarded.stream().anyMatch(end -> old.from() < end && end <= old.until());
-      if (mayMatter
-          && first <= old.until()
-          && Forerunners.of(old, next, tables, layout.awaitsBounds()).orElse(null)
-              instanceof Forerunner one) {
-        first = found.isEmpty() ? firstFactOfChange(next, at, tables) : first;
-        if (first <= old.until()) {
-          found.add(one);
+      if (mayMatter && first <= old.until()) {
+        Forerunners.Finding one = Forerunners.of(old, next, tables, layout.awaitsBounds());
+        if (one.guard().isPresent() || one.lacksOne()) {
+          first = found.isEmpty() ? firstFactOfChange(next, at, tables) : first;
+          if (first <= old.until()) {
+            one.guard().ifPresent(found::add);
+            lacksOne |= one.lacksOne();
+          }
         }
       }
     }
@@ -204,10 +206,16 @@ public final class Changes {
             .filter(some -> !some.isEmpty() && canGuardAgainst(some, next, at, layout))
             .findFirst()
             .orElse(List.of());
-    return new Guards(
-        planned,
-        found.size() > Math.max(planned.size(), FEW_FORERUNNERS)
-            && first > -LookBack.LAST_CLOCK / 2);
+    // The change that first needs a guard against the same rules is refused if it can have none.
+    boolean losesOne =
+        found.stream()
+            .skip(planned.size())
+            .anyMatch(
+                one ->
+                    found.size() > FEW_FORERUNNERS
+                        || one.source().isPresent()
+                        || guarded.contains(one.until()));
+    return new Guards(planned, (lacksOne || losesOne) && first > -LookBack.LAST_CLOCK / 2);
   }
 
   private static boolean canGuardAgainst(

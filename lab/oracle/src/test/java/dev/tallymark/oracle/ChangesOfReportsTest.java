@@ -16,6 +16,12 @@ class ChangesOfReportsTest {
   }
 
   @Test
+  void alsoIfItsFilterIsEditedBetweenTables() {
+    ChangeChecker.run(
+        9, seed -> Optional.of(ReportChanges.withNoKeyAndOtherFilters(seed)), "changes");
+  }
+
+  @Test
   void howeverItComesByItsWindow() {
     ChangeChecker.run(20, seed -> Optional.of(ReportChanges.withRoundaboutGroups(seed)), "changes");
   }

@@ -303,6 +303,7 @@ final class ReportChanges {
   private String status;
   private String lateness;
   private String added = "";
+  private boolean editsFilters;
 
   private ReportChanges(long seed) {
     this(seed, Stream.concat(REPORTS.stream(), LOOKALIKES.stream()).toList());
@@ -323,6 +324,12 @@ final class ReportChanges {
 
   static ChangeChain withNoKey(long seed) {
     var changes = new ReportChanges(seed, UNKEYED);
+    return changes.chain(changes::changed);
+  }
+
+  static ChangeChain withNoKeyAndOtherFilters(long seed) {
+    var changes = new ReportChanges(seed, UNKEYED.subList(0, 3));
+    changes.editsFilters = true;
     return changes.chain(changes::changed);
   }
 
@@ -382,7 +389,7 @@ final class ReportChanges {
 
   private Case changed(Case version) {
     // An edit of the filter and then of the wait would be refused.
-    switch (random.nextInt(hasNoKey() ? 1 : 0, 5)) {
+    switch (editsFilters ? random.nextInt(2) * 3 : random.nextInt(hasNoKey() ? 1 : 0, 5)) {
       case 0 -> status = any(STATUSES);
       case 1, 2 -> lateness = anyLateness();
       default -> {

@@ -178,7 +178,9 @@ final class VersionChain {
           place > 0 && old.step.beginning().catchesUp()
               ? Optional.of(versions.get(place - 1).rules)
               : Optional.empty();
-      earlier.add(new VersionRules.Ended(old.rules, old.start.start(), until, predecessor));
+      earlier.add(
+          new VersionRules.Ended(
+              old.rules, old.step.version().program(), old.start.start(), until, predecessor));
     }
     return Changes.forerunners(next, at, earlier, Set.of(), this::answers, layout).planned();
   }

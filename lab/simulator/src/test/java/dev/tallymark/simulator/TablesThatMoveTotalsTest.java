@@ -130,7 +130,7 @@ class TablesThatMoveTotalsTest {
       close(hour);
       outcome = ann.putTable("span", spans(20 + hour++));
     } while (outcome instanceof ReplaceOutcome.Done && hour < 30);
-    assertThat(outcome.toString()).contains("too many tables");
+    assertThat(outcome.toString()).contains("after so many changes");
     close(90);
     put("span", 50 * HOUR);
     close(150);
@@ -165,6 +165,59 @@ class TablesThatMoveTotalsTest {
       assertThat(ann.putTable("order", List.of(List.of("P", due), List.of("Q" + hour, 35 * HOUR))))
           .isInstanceOf(ReplaceOutcome.Done.class);
     }
+    close(40);
+
+    assertThat(fleet.rows(program)).containsExactly(List.of("P", 1L));
+  }
+
+  @Test
+  void anEditOfTheFilterAfterTheTableKeepsEachTotalAndLosesNone() {
+    editAround(true);
+  }
+
+  @Test
+  void soDoesOneJustBeforeIt() {
+    editAround(false);
+  }
+
+  /** Only the old filter counts "mid", and only the new one "late". */
+  private void editAround(boolean isTableFirst) {
+    String rules = FIRST_HOURS.replace("at: u}", "at: u, status: \"mid\"}");
+    put("span", 5 * HOUR);
+    Deployment program = ann.deploy("p", rules);
+    scans("counted", 1, 2);
+    fleet.send("scan", "counted", "d000", 9 * HOUR, "late");
+    fleet.send("scan", "counted", "d000", 10 * HOUR, "late");
+    scans("passed over", 1);
+    fleet.send("scan", "passed over", "d000", 2 * HOUR, "late");
+    for (int hour : List.of(10, 11)) {
+      close(hour);
+      if (isTableFirst == (hour == 10)) {
+        put("span", 12 * HOUR);
+      } else {
+        assertThat(ann.replace(program, rules.replace("mid", "late")))
+            .isInstanceOf(ReplaceOutcome.Done.class);
+      }
+    }
+    close(40);
+
+    assertThat(fleet.rows(program))
+        .containsExactlyInAnyOrder(List.of("counted", 1L), List.of("passed over", 1L));
+  }
+
+  @Test
+  void aWindowMayBeMovedByOneTableWhileAnotherOnTheWayGainsARow() {
+    put("zone", "north");
+    List<List<Object>> lengths = List.of(List.of("north", 5 * HOUR), List.of("south", 12 * HOUR));
+    ann.putTable("span", lengths);
+    Deployment program =
+        ann.deploy("p", FIRST_HOURS.replace("span(d, h)", "zone(d, r), span(r, h)"));
+    scans("P", 1, 2, 9);
+    close(10);
+    put("zone", "south");
+    close(11);
+    assertThat(ann.putTable("span", List.of(lengths.get(0), lengths.get(1), List.of("west", HOUR))))
+        .isInstanceOf(ReplaceOutcome.Done.class);
     close(40);
 
     assertThat(fleet.rows(program)).containsExactly(List.of("P", 1L));

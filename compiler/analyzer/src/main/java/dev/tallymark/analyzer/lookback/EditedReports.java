@@ -46,6 +46,13 @@ public final class EditedReports {
     return List.copyOf(countedAgain);
   }
 
+  /** Whether the output's totals are final at the same times under both texts. */
+  static boolean waitAlike(ReportKeys one, ReportKeys other, String output) {
+    return !one.waysWithTotals(output, true).isEmpty()
+        && !mayWaitLonger(one, other, output)
+        && !mayWaitLonger(other, one, output);
+  }
+
   private static boolean mayWaitLonger(ReportKeys old, ReportKeys next, String output) {
     boolean isLater = old.version().longestLateness() < next.version().longestLateness();
     List<Way> ways = old.waysWithTotals(output, true);

@@ -1,5 +1,8 @@
 package dev.tallymark.analyzer.lookback;
 
+import dev.tallymark.language.Language;
+import dev.tallymark.language.core.Program;
+import dev.tallymark.language.core.Source;
 import dev.tallymark.seal.In;
 import dev.tallymark.seal.Out;
 import dev.tallymark.seal.Time;
@@ -12,16 +15,22 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * An earlier version with a run's own rules, whose tables or lateness let some totals be final
+ * An earlier version with a run's own windows, whose tables or lateness let some totals be final
  * sooner. The run gives those groups no second total ({@link GivenTotals}).
  *
  * @param from it has given the rows that became final after this time
  * @param until and by this one
  * @param predecessor present if it has caught up on the groups that this one had open
  * @param reports the outputs whose rows do not tell the log which group they are
+ * @param source its text, if an edit has changed the rules of such an output since
  */
 public record Forerunner(
-    long from, long until, Setting own, Optional<Setting> predecessor, List<Report> reports) {
+    long from,
+    long until,
+    Setting own,
+    Optional<Setting> predecessor,
+    List<Report> reports,
+    Optional<String> source) {
   /**
    * @param tables as in {@link RunScope}
    * @param lateness in milliseconds, for each stream
@@ -63,7 +72,14 @@ public record Forerunner(
 
   /** Nobody was waiting on a group whose total was final for it, whoever gave that. */
   public Forerunner withAllItHadFinished() {
-    return new Forerunner(Time.NEVER, until, own, Optional.empty(), reports);
+    return new Forerunner(Time.NEVER, until, own, Optional.empty(), reports, source);
+  }
+
+  /** For a run with these rules. */
+  Program rulesBeside(Program written) {
+    return source
+        .map(text -> Language.check(written.schema(), new Source("program", text)).orElseThrow())
+        .orElse(written);
   }
 
   public boolean guards(String output) {
@@ -79,7 +95,8 @@ public record Forerunner(
     own.write(out.signed(from).signed(until));
     out.flag(predecessor.isPresent());
     predecessor.ifPresent(one -> one.write(out));
-    out.list(reports, Report::write);
+    out.list(reports, Report::write).flag(source.isPresent());
+    source.ifPresent(out::text);
   }
 
   static Forerunner read(In in) {
@@ -88,6 +105,7 @@ public record Forerunner(
         in.signed(),
         Setting.read(in),
         in.flag() ? Optional.of(Setting.read(in)) : Optional.empty(),
-        List.copyOf(in.list(Report::read)));
+        List.copyOf(in.list(Report::read)),
+        in.flag() ? Optional.of(in.text()) : Optional.empty());
   }
 }

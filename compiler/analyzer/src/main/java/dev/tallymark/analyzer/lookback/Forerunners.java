@@ -42,29 +42,66 @@ public final class Forerunners {
   }
 
   /**
-   * Empty if the later version needs no guard against the earlier one, or can have none.
-   *
-   * @param awaitsBounds as the layout says
+   * @param guard empty if the later version needs none against the earlier one, or can have none
+   * @param lacksOne whether an edited output needs one, and can have none
    */
-  public static Optional<Forerunner> of(
+  public record Finding(Optional<Forerunner> guard, boolean lacksOne) {}
+
+  /** {@code awaitsBounds} is as the layout says. */
+  public static Finding of(
       VersionRules.Ended ended, VersionRules later, TableReader tables, boolean awaitsBounds) {
     Program rules = later.rules();
-    if (!(pairOf(ended.version(), later, ended.until(), tables).orElse(null)
-        instanceof Forerunners pair)) {
-      return Optional.empty();
+    VersionRules old = ended.version();
+    if (!(pairOf(old, later, ended.until(), tables).orElse(null) instanceof Forerunners pair)) {
+      return new Finding(Optional.empty(), false);
     }
+    List<String> same =
+        rules.outputs().stream().filter(one -> haveSameRules(old, rules, one)).toList();
+    List<String> edited =
+        rules.outputs().stream()
+            .filter(one -> !same.contains(one) && old.rules().outputs().contains(one))
+            .filter(_ -> !old.tables().equals(later.tables()))
+            .filter(one -> !(awaitsBounds && pair.hasAnEarliest(one)))
+            .filter(one -> pair.mayNeedAGuard(one, false))
+            .filter(one -> pair.movesAWindow(one, pair.reportOf(one)))
+            .filter(one -> pair.hasKeptTheWindows(old, one))
+            .toList();
+    List<String> all = Stream.concat(same.stream(), edited.stream()).toList();
+    Optional<Forerunner> ofItsText =
+        edited.isEmpty()
+            ? Optional.empty()
+            : new Forerunners(
+                    Version.of(old.rules(), old.tables()), pair.both.next(), tables, ended.until())
+                .guard(ended, later, all, true, awaitsBounds)
+                .filter(one -> edited.stream().allMatch(one::guards));
+    return new Finding(
+        ofItsText.or(() -> pair.guard(ended, later, same, false, awaitsBounds)),
+        !edited.isEmpty() && ofItsText.isEmpty());
+  }
+
+  /** Whether the edit has changed only what the windows count. If not, the groups are others. */
+  private boolean hasKeptTheWindows(VersionRules old, String output) {
+    var asItWas = new ReportKeys(Version.of(old.rules(), old.tables()).rules(), tables, at);
+    return EditedReports.waitAlike(asItWas, oldKeys, output);
+  }
+
+  private Optional<Forerunner> guard(
+      VersionRules.Ended ended,
+      VersionRules later,
+      List<String> outputs,
+      boolean isOfItsText,
+      boolean awaitsBounds) {
     Setting earlier = settingOf(ended.version());
-    Version old = pair.both.old();
     Setting own = settingOf(later);
     List<Report> reports =
-        rules.outputs().stream()
-            .filter(output -> haveSameRules(ended.version(), rules, output))
-            .filter(output -> !(awaitsBounds && pair.hasAnEarliest(output)))
-            .flatMap(output -> pair.guardOf(output, own, earlier).stream())
+        outputs.stream()
+            .filter(output -> !(awaitsBounds && hasAnEarliest(output)))
+            .flatMap(output -> guardOf(output, own, earlier).stream())
             .toList();
     if (reports.isEmpty()) {
       return Optional.empty();
     }
+    Program rules = isOfItsText ? ended.version().rules() : later.rules();
     Optional<Setting> predecessor =
         ended
             .predecessor()
@@ -72,9 +109,17 @@ public final class Forerunners {
             .map(Forerunners::settingOf)
             .filter(
                 one ->
-                    new Forerunners(Version.of(rules, one, Time.NEVER), old, tables, ended.from())
+                    new Forerunners(
+                            Version.of(rules, one, Time.NEVER), both.old(), tables, ended.from())
                         .haveThe(reports));
-    return Optional.of(new Forerunner(ended.from(), ended.until(), earlier, predecessor, reports));
+    return Optional.of(
+        new Forerunner(
+            ended.from(),
+            ended.until(),
+            earlier,
+            predecessor,
+            reports,
+            Optional.of(ended.source()).filter(_ -> isOfItsText)));
   }
 
   /** The outputs in which other tables from this time on could give some group a second total. */

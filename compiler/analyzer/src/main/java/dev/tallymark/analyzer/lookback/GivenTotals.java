@@ -66,10 +66,11 @@ final class GivenTotals {
   }
 
   private void guardAgainst(Forerunner version, String suffix) {
-    var both = SameRules.of(Version.of(written, version.own(), since), next);
+    Program text = version.rulesBeside(written);
+    var both = SameRules.of(Version.of(text, version.own(), since), next);
     Map<String, String> copies = copy(both, "/of" + suffix);
     Optional<SameRules> withPredecessor =
-        version.predecessor().map(one -> SameRules.of(Version.of(written, one, since), both.old()));
+        version.predecessor().map(one -> SameRules.of(Version.of(text, one, since), both.old()));
     for (Report report : version.reports()) {
       List<TotalGroup> before = both.groupsOf(both.old(), report.output());
       List<TotalGroup> after = both.groupsOf(next, report.output());

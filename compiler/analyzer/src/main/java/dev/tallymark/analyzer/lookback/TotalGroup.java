@@ -71,9 +71,7 @@ public final class TotalGroup {
         withSources(Variables.ofTerms(way.waits().stream().flatMap(List::stream).toList()));
     awaited.removeAll(Variables.of(way.body().stream().filter(this::isTimedAtom).toList()));
     addMovers(awaited, changed);
-    if (movers.isEmpty()) {
-      addMoversBefore(awaited, changed);
-    }
+    addMoversBefore(awaited, changed);
     for (int known = -1; known < moved.size(); ) {
       known = moved.size();
       for (Literal literal : way.body()) {
@@ -117,6 +115,7 @@ public final class TotalGroup {
         }
       }
     }
+    lookups.removeAll(movers);
     if (lookups.stream().anyMatch(one -> reads(one, changed))) {
       movers.addAll(lookups);
       links.retainAll(Variables.of(movers));

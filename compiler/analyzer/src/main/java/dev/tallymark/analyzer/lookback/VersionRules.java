@@ -16,7 +16,11 @@ public record VersionRules(Program rules, SortedMap<String, String> tables) {
    * also caught up on those that its {@code predecessor} had open.
    */
   public record Ended(
-      VersionRules version, long from, long until, Optional<VersionRules> predecessor) {}
+      VersionRules version,
+      String source,
+      long from,
+      long until,
+      Optional<VersionRules> predecessor) {}
 
   /**
    * A version that a change has stopped, or now stops.

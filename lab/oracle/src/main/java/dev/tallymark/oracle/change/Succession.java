@@ -349,7 +349,7 @@ public record Succession(List<Version> versions, String output) {
   }
 
   /**
-   * Whether an earlier version with the same rules has given the row's group its total, since its
+   * Whether an earlier version with the same windows has given the row's group its total, since its
    * tables or its lateness let that be final sooner.
    */
   public boolean mayBeASecondTotal(int place, List<Object> row, Collection<List<Object>> earlier) {
@@ -357,7 +357,8 @@ public record Succession(List<Version> versions, String output) {
         .filter(
             old ->
                 !waitsOf(place).totals().isEmpty()
-                    && versions.get(old).differsAtMostInItsLateness(versions.get(place)))
+                    && (versions.get(old).differsAtMostInItsLateness(versions.get(place))
+                        || versions.get(old).differsAtMostInItsFilters(versions.get(place))))
         .anyMatch(old -> earlier.stream().anyMatch(first -> mayBeOneGroup(place, row, old, first)));
   }
 

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
  */
 public record Version(String text, Derivations model, Beginning beginning) {
   private static final Pattern LATENESS = Pattern.compile("\\.late \\w+ \\w+");
+  private static final Pattern FILTER = Pattern.compile("status: (\"\\w+\"|_)");
   private static final Pattern CALENDAR =
       Pattern.compile("\\b(start|end)_of\\([^\"]*\"(?!hour|minute|second)");
 
@@ -28,6 +29,12 @@ public record Version(String text, Derivations model, Beginning beginning) {
   boolean differsAtMostInItsLateness(Version other) {
     return bare(LATENESS.matcher(text).replaceAll(""))
         .equals(bare(LATENESS.matcher(other.text).replaceAll("")));
+  }
+
+  /** A filter here is the status that an atom asks for, or its wildcard. */
+  boolean differsAtMostInItsFilters(Version other) {
+    return bare(FILTER.matcher(text).replaceAll(""))
+        .equals(bare(FILTER.matcher(other.text).replaceAll("")));
   }
 
   boolean readsTheCalendar() {

@@ -132,8 +132,17 @@ record NewRuns(
     }
   }
 
-  static String movedTooOften(Deployment program) {
-    return "`%s` may give a second total to a group that is open, since too many changes have moved its window"
+  /** Why a change that hands over cannot have this draft. {@code parameter} names its time. */
+  static Optional<RunPlanner.Failure> lackOfGuards(RunPlanner.Draft draft, String parameter) {
+    return Optional.of(
+            new RunPlanner.Failure(
+                "tables have moved its windows, and after so many changes it cannot tell which of those have had a total. Give a `%s` at which they have ended, or accept a second total with `handover=false`"
+                    .formatted(parameter)))
+        .filter(_ -> draft.warnings().contains(movedTooOften(draft.program())));
+  }
+
+  private static String movedTooOften(Deployment program) {
+    return "`%s` may give a second total to a group that is open, since it cannot tell all that have had one"
         .formatted(program.name());
   }
 

@@ -185,6 +185,12 @@ public record NewSource(
             instanceof String harm) {
       return new RunPlanner.Failure(harm, harm.contains("where both begin"));
     }
+    if (handover
+        && verdict instanceof RunPlanner.Draft draft
+        && NewRuns.lackOfGuards(draft, "start").orElse(null)
+            instanceof RunPlanner.Failure failure) {
+      return failure;
+    }
     if (!handover && verdict instanceof RunPlanner.Draft draft) {
       long stop = new Timeline(draft.program().history()).inForceAfter(time).stoppedAt();
       return stop == time

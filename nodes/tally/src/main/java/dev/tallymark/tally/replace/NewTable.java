@@ -219,9 +219,8 @@ public record NewTable(
 
   private static RunPlanner.Verdict unlessCountedAgain(
       RunPlanner.Draft draft, List<String> outputs) {
-    if (draft.warnings().contains(NewRuns.movedTooOften(draft.program()))) {
-      return new RunPlanner.Failure(
-          "too many tables have moved its windows while those are open, so a group could get a second total. Give a `from` at which the oldest have ended, or accept that with `handover=false`");
+    if (NewRuns.lackOfGuards(draft, "from").orElse(null) instanceof RunPlanner.Failure failure) {
+      return failure;
     }
     if (outputs.isEmpty()) {
       return draft;

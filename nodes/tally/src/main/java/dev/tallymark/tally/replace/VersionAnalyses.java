@@ -124,6 +124,7 @@ public final class VersionAnalyses {
           texts.addFirst(
               new VersionRules.Ended(
                   new VersionRules(rules, old.tables()),
+                  old.source(),
                   from,
                   periods.get(i).tenure().until(),
                   Optional.empty()));
@@ -203,11 +204,19 @@ public final class VersionAnalyses {
         VersionRules.Ended same = ended.removeFirst();
         ended.addFirst(
             new VersionRules.Ended(
-                same.version(), same.from(), period.tenure().until(), same.predecessor()));
+                same.version(),
+                same.source(),
+                same.from(),
+                period.tenure().until(),
+                same.predecessor()));
       } else if (rules.isPresent()) {
         ended.addFirst(
             new VersionRules.Ended(
-                rules.get(), from, period.tenure().until(), predecessor.filter(_ -> hasCaughtUp)));
+                rules.get(),
+                old.source(),
+                from,
+                period.tenure().until(),
+                predecessor.filter(_ -> hasCaughtUp)));
       }
       predecessor = rules;
       stopped = period.tenure().until();
