@@ -16,4 +16,4 @@
 It has to, while the source cannot see which keys lie behind it. A key may have moved, so that its older change is in the transaction, or behind it, and its newer one in another partition. `KafkaReferenceIT` plays just that. With the ends taken before open transactions, the older row won.
 To hold back only those keys would take a second consumer that reads uncommitted records. That was not built.
 
-The same test withdraws the claim of a source that was given up, and waits for the reference's first close. It fails if the source does not repeat that close.
+The same test withdraws the claim of a source that was given up, and waits for the reference's first close. With a source that did not repeat that close, it was still waiting when we ended it after two minutes. It usually takes half a minute.

@@ -27,10 +27,18 @@ final class SnapshotSender {
   }
 
   Difference send(ReferenceClient.Rows rows) throws IOException, InterruptedException {
+    long sent = 0;
     for (int tries = 1; ; tries++) {
       try (var batches = new SnapshotBatches(this::post)) {
         rows.forEach(batches);
-        return end(batches.finish());
+        long count = batches.finish();
+        if (count < sent) {
+          throw new IOException(
+              "The snapshot had %d rows, and only %d when the office needed them again. Nothing was stored. Give rows that can be read twice."
+                  .formatted(sent, count));
+        }
+        sent = count;
+        return end(count);
       } catch (Refused e) {
         if (e.problem().has("row")) {
           throw badRow(e.problem().get("row").longValue(), e);

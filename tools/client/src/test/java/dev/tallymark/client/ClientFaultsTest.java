@@ -52,6 +52,31 @@ class ClientFaultsTest {
   }
 
   @Test
+  void aSnapshotWhoseRowsCannotBeReadAgainIsNotEndedAsAnEmptyOne() throws Exception {
+    var ends = new CopyOnWriteArrayList<String>();
+    URI node =
+        nodes.start(
+            request -> {
+              if (!request.target().contains("/end")) {
+                return new Reply(202, "{}");
+              }
+              ends.add(request.target());
+              return new Reply(410, "{}");
+            });
+    var rows = List.of("{}").iterator();
+    ReferenceClient.Rows once =
+        sink -> {
+          while (rows.hasNext()) {
+            sink.take(rows.next());
+          }
+        };
+    ReferenceClient account = new DepotClient(List.of(node), "token", PATIENT).reference("account");
+
+    assertThatThrownBy(() -> account.snapshot(once)).hasMessageContaining("read twice");
+    assertThat(ends).isNotEmpty().allMatch(end -> end.endsWith("rows=1"));
+  }
+
+  @Test
   void linesInDoubtGoAgainUnderTheirKeyAndNoOthersWithThem() throws Exception {
     var tries = new CopyOnWriteArrayList<FakeNodes.Request>();
     URI node =
