@@ -97,8 +97,10 @@ final class PostgresTables {
     }
     var _ = addColumnIfMissing(schema + "._progress", "written_off", "jsonb");
     storesSuspension = addColumnIfMissing(schema + "._progress", "suspended", "text");
-    for (Map.Entry<String, JsonNode> output : page.required("outputs").properties()) {
-      SideTable.makeWay(database, table(output.getKey()), tableName(output.getKey()));
+    Collection<String> outputs = page.required("outputs").propertyNames();
+    List<String> tables = outputs.stream().map(this::tableName).toList();
+    for (String output : outputs) {
+      SideTable.makeWay(database, table(output), tableName(output), tables);
     }
     for (Map.Entry<String, JsonNode> output : page.required("outputs").properties()) {
       cursors.put(tableName(output.getKey()), claim(output.getKey()));

@@ -54,9 +54,19 @@ enum SideTable {
         table);
   }
 
-  /** Renames a side table that has the name which an output's table needs. */
-  static void makeWay(Connection database, String table, String name) throws SQLException {
-    if (CURRENT.is(database, table) || HELD.is(database, table)) {
+  /**
+   * Renames a side table that has the name which an output's table needs. Stops the sink if that is
+   * beside none of the program's own {@code tables}, since another sink is writing to it.
+   */
+  static void makeWay(Connection database, String table, String name, Collection<String> tables)
+      throws SQLException {
+    for (SideTable kind : values()) {
+      if (!kind.is(database, table)) {
+        continue;
+      }
+      if (tables.stream().noneMatch(own -> name.equals(own + kind.suffix))) {
+        throw new Stop(table + " belongs to the sink of another program. Give another --schema.");
+      }
       try (PreparedStatement rename =
           database.prepareStatement(
               "alter table %s rename to %s".formatted(table, quoted(name + ASIDE)))) {

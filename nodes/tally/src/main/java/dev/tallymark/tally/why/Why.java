@@ -18,6 +18,7 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Result;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.language.core.StateOutput;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Type;
 import dev.tallymark.node.fleet.ClosingClock;
@@ -507,7 +508,7 @@ public final class Why {
         }
       }
       if (!answers.isEmpty()) {
-        answers = confirmed(answers, output, log);
+        answers = confirmed(answers, output, span, log);
       } else {
         DepotLogs logs = outcome.logs().orElseThrow(() -> tooMany("candidates"));
         covered =
@@ -553,10 +554,14 @@ public final class Why {
   }
 
   /** A probe lacks the facts of a site that is written off, which may have refuted its rows. */
-  private List<List<Term>> confirmed(List<List<Term>> probed, Relation output, LoggedAnswers log) {
+  private List<List<Term>> confirmed(
+      List<List<Term>> probed, Relation output, VersionSpan span, LoggedAnswers log) {
     List<String> lost =
         fleet.sites().values().stream().filter(Site::isWrittenOff).map(Site::depot).toList();
     if (lost.isEmpty() || !probes.compute(() -> subject.mayBeUndecided(output.name()))) {
+      if (StateOutput.is(output)) {
+        requireARealChange(probed, span, log);
+      }
       return probed;
     }
     List<List<Term>> given = log.find(Long.MAX_VALUE, MAX_ANSWERS + 1);
@@ -572,6 +577,22 @@ public final class Why {
             doubt + " Ask again when `progress` has reached " + derivedAt + ".")
         : new QuestionFailed(
             QuestionFailed.Kind.REFUSED, doubt + " It is not among the answers that are kept.");
+  }
+
+  /**
+   * A probe knows one version, and so not how an earlier one had left a state's tuple. The log of a
+   * changed program has been searched, and would have had these changes if they were real.
+   */
+  private void requireARealChange(List<List<Term>> probed, VersionSpan span, LoggedAnswers log) {
+    if (span.from() > deployment.requestedStart().start()
+        && span.from() < log.progress()
+        && probed.stream()
+            .map(one -> stamps.getOrDefault(one, derivedAt))
+            .allMatch(stamp -> log.lacksThrough() < stamp && stamp < log.progress())) {
+      throw new QuestionFailed(
+          QuestionFailed.Kind.REFUSED,
+          "This version's rules derive this change, but an earlier version had left the tuple so. It changed nothing, and is not among the answers.");
+    }
   }
 
   /** The fates of a complete probe's candidates, by where they lie in time. */

@@ -95,8 +95,29 @@ class StateOutputIT {
       try (Connector sink = startSink()) {
         awaitTuples(sink, "D", "E");
       }
+      refusesAnotherProgramTheNameOfItsSideTable();
       keepsItsSideTablesBesideOutputsOfTheirNames();
     }
+  }
+
+  private void refusesAnotherProgramTheNameOfItsSideTable() throws Exception {
+    String rules =
+        ".decl open_now(parcel: symbol) .output open_now open_now(p) :- scan{parcel: p}.";
+    run("deploy", Files.writeString(temp.resolve("open_now.dl"), rules)).exits(0);
+    try (var other =
+        new Connector(
+            temp,
+            "postgres",
+            "-c",
+            cluster.dir(),
+            "--program",
+            "open_now",
+            "--to",
+            database.url())) {
+      assertThat(other.lastWords()).contains("another program", "--schema");
+    }
+    assertThat(database.query("select parcel from tallymark.open_now order by 1"))
+        .containsExactly("D", "E");
   }
 
   private void keepsItsSideTablesBesideOutputsOfTheirNames() throws Exception {
