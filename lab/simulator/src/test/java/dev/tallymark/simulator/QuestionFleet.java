@@ -326,11 +326,13 @@ final class QuestionFleet implements Caller {
       Function<Layout, Result<QuestionPlan>> planner) {
     deployablePlans++;
     LocalWork where = localWork.orElse(estimatesChoose);
-    QuestionPlan plan = compute(source, () -> planner.apply(new Layout.Fleet(shards, where)));
+    Generation generation = catalog.fleet().generation();
+    var layout = new Layout.Fleet(generation.shards(genesis), where);
+    QuestionPlan plan = compute(source, () -> planner.apply(layout));
     CompiledProgram compiled =
         CompiledProgram.of(source, plan.compiled().plan(), plan.compiled().lookBack())
             .orElseThrow();
-    return new Accepted(plan, compiled, where, Generation.FOUNDING);
+    return new Accepted(plan, compiled, where, generation);
   }
 
   private void call(String depot, BiConsumer<Depot, Consumer<Depot.Reply>> request) {

@@ -35,6 +35,10 @@ public sealed interface Layout {
       return new Fleet(shards, other, awaitsBounds, numbersFacts, keptMillis);
     }
 
+    public Fleet on(int otherShards) {
+      return new Fleet(otherShards, localWork, awaitsBounds, numbersFacts, keptMillis);
+    }
+
     public Fleet awaitingBounds() {
       return new Fleet(shards, localWork, true, numbersFacts, keptMillis);
     }
