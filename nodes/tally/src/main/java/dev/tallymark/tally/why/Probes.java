@@ -95,7 +95,9 @@ record Probes(
     Result<QuestionPlan> plan(Program probe, Layout asked) {
       // During a resharding, the program may be on other shards than its probes.
       Layout layout =
-          asked instanceof Layout.Fleet fleet ? ofProgram.with(fleet.localWork()).on(fleet.shards()) : asked;
+          asked instanceof Layout.Fleet fleet
+              ? ofProgram.with(fleet.localWork()).on(fleet.shards())
+              : asked;
       if (expiredThrough != Time.NEVER) {
         // It gets a start, whose guards copy its rules as they do a version's.
         CompileBudget.allow(CompiledProgram.STEPS_FOR_A_VERSION);
