@@ -96,6 +96,51 @@ class EarlierFaultsTest {
     assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).isEmpty();
   }
 
+  @Test
+  void itBeginsAgainBesideADepotThatIsClosedAheadAndRuns() {
+    upgradeBesideAHoliday(false);
+
+    assertThat(ann.now("p").tenure().version()).isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug("the version in force")
+  void andBesideOneThatIsSwitchedOff() {
+    upgradeBesideAHoliday(true);
+
+    assertThat(ann.now("p").tenure().version()).as("the version in force").isEqualTo(2);
+  }
+
+  private void upgradeBesideAHoliday(boolean isOff) {
+    fleet.scan("P", "d001", HOUR, "arrive");
+    fleet.close(5 * HOUR, "d000", "d001");
+    fleet.closeAhead(fleet.world.wallMillis() + 72 * HOUR, "d001");
+    fleet.tally("t1").crash();
+    fleet.catalog.apply(
+        new Change.AddProgram("p", QUIET, 0, true)
+            .with(EarlierPlanner.compile(fleet.genesis(), QUIET)));
+    fleet.world.run(30_000);
+    if (isOff) {
+      ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+    }
+    fleet.tally("t1").start();
+    fleet.world.run(120_000);
+  }
+
+  @Test
+  @KnownBug("the version in force")
+  void aShortSumBeginsAgainBesideADepotThatIsClosedAhead() {
+    scanTwoAtOnce(HOUR);
+    fleet.close(5 * HOUR, "d000", "d001");
+    fleet.closeAhead(fleet.world.wallMillis() + 72 * HOUR, "d001");
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).crash());
+    deployWithShortSum(HOURLY);
+    List.of("t0", "t1").forEach(node -> fleet.tally(node).start());
+    fleet.world.run(120_000);
+
+    assertThat(ann.now("p").tenure().version()).as("the version in force").isEqualTo(2);
+  }
+
   private Deployment scheduleAsAnEarlierBuild() {
     ann.replace(ann.deploy("p", Reviser.hits("arrive")), Reviser.hits("depart"), 9 * HOUR);
     Deployment next = ann.now("p");
