@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.analyzer.plan.Layout;
 import dev.tallymark.analyzer.plan.LocalWork;
+import dev.tallymark.depot.Depot;
 import dev.tallymark.fakes.FakeDisk;
 import dev.tallymark.fakes.Machine;
 import dev.tallymark.language.core.Source;
@@ -76,7 +77,15 @@ class ReshardingTest {
       -held(p) @ t :- scan{parcel: p, at: t, status: "delivered"}.
       """;
 
-  private final ScriptedFleet fleet = new ScriptedFleet(2, 3, 1);
+  private static final String DUE =
+      """
+      .decl due(parcel: symbol, due: time)
+      .output due
+      due(p, d) :- scan{parcel: p, status: "pickup", due: d, at: t},
+                   !{ scan{parcel: p, status: "delivered", at: u}, t <= u, u <= d }.
+      """;
+
+  private ScriptedFleet fleet = new ScriptedFleet(2, 3, 1);
 
   @Test
   void totalsAndCursorsGoOnAcrossTheShards() {
@@ -194,15 +203,7 @@ class ReshardingTest {
     keepFactsForTwoHours();
     deployMissing();
     deploy("held", HELD);
-    deploy(
-        "due",
-        """
-        .decl due(parcel: symbol, due: time)
-        .output due
-        due(p, d) :- scan{parcel: p, status: "pickup", due: d, at: t},
-                     !{ scan{parcel: p, status: "delivered", at: u}, t <= u, u <= d }.
-        """,
-        LocalWork.ALL_ON_SHARDS);
+    deploy("due", DUE, LocalWork.ALL_ON_SHARDS);
     assertThat(immovable()).isEmpty();
     loseAParcel(EARLY);
     fleet.world.run(45_000);
@@ -227,6 +228,35 @@ class ReshardingTest {
     awaitEnd();
     assertThat(catalog().retention().expiredThrough()).isPositive();
     assertThat(fleet.answers("t2", held)).containsExactly(List.of("early", 1L, "insert"));
+  }
+
+  @Test
+  void factsExpireWhileItWaitsForASilentDepot() {
+    fleet = new ScriptedFleet(3, 3, 1);
+    keepFactsForTwoHours();
+    Deployment program = deployMissing();
+    deploy("due", DUE, LocalWork.ALL_ON_SHARDS);
+    fleet.close(0, "d000", "d001", "d002");
+    fleet.settle();
+    List<String> silent = List.of("d001-a", "d001-b");
+    silent.forEach(member -> fleet.member(member).crash());
+    begin(TWO);
+    fleet.scan("early", "d000", (Long) EARLY.getLast(), "arrive");
+    fleet.close(30 * HOUR, "d000", "d002");
+    fleet.world.run(60_000);
+
+    assertThat(steps()).hasSize(2);
+    var pages = new ArrayList<Optional<Depot.Page>>();
+    int scans = fleet.genesis().schema().streamNumber("scan");
+    fleet.member("d000-a").call(node -> node.facts(scans, Optional.empty(), pages::add));
+    fleet.settle();
+    assertThat(pages.getFirst().orElseThrow().rows()).as("the facts of d000").isEmpty();
+
+    silent.forEach(member -> fleet.member(member).start());
+    fleet.settle();
+    fleet.close(30 * HOUR, "d001");
+    awaitEnd();
+    assertThat(fleet.answers("t2", program)).containsExactly(EARLY);
   }
 
   @Test

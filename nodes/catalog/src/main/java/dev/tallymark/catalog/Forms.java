@@ -162,6 +162,7 @@ final class Forms {
       case Change.TakeOver c ->
           out.octet(157).list(c.runs(), (one, o) -> o.natural(one.run()).natural(one.successor()));
       case Change.EndResharding c -> c.leaving().write(out.octet(158));
+      case Change.NoteMovable c -> out.octet(159).list(c.runs(), (run, o) -> o.natural(run));
       case Change.PutModule c -> {
         RuleModule.writeText(c.text(), out.octet(190).text(c.name()));
         out.text(c.by()).flag(c.admin());
@@ -341,6 +342,7 @@ final class Forms {
       case 157 ->
           new Change.TakeOver(in.list(_ -> new Change.Takeover(in.natural(), in.natural())));
       case 158 -> new Change.EndResharding(Generation.read(in));
+      case 159 -> new Change.NoteMovable(in.list(In::natural));
       case 190 -> new Change.PutModule(in.text(), RuleModule.readText(in), in.text(), in.flag());
       case 191 -> new Change.RemoveModule(in.text(), in.text(), in.flag());
       case 90 -> new Change.ExtendSchema(SchemaChanges.read(in));

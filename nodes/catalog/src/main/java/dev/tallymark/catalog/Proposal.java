@@ -60,6 +60,7 @@ record Proposal(long id, long basis, Change change, Rules rules) {
           Change.SetPriority _,
           Change.EndPreviousRun _,
           Change.TakeOver _,
+          Change.NoteMovable _,
           Change.EndResharding _,
           Change.FenceAnswers _,
           Change.LiftFence _,

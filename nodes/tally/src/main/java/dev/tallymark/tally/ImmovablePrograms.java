@@ -1,5 +1,6 @@
 package dev.tallymark.tally;
 
+import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
@@ -17,6 +18,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * Finds the programs whose state exists only on their present shards. They read facts that are
@@ -59,6 +61,25 @@ record ImmovablePrograms(
           }
           find(leaving, isStuck, done);
         });
+  }
+
+  /** Says for each run whether it would be one of them, were the facts gone that it has read. */
+  void foretell(List<Deployment> runs, Consumer<List<Boolean>> done) {
+    Fleet fleet = catalog.current();
+    workers.map(
+        runs.stream()
+            .map(run -> testOf(run, Resharding.supposingExpiry(fleet, readThrough(run))))
+            .toList(),
+        BooleanSupplier::getAsBoolean,
+        done);
+  }
+
+  /** A time that covers the first fact and the first row of a reference that the run reads. */
+  private long readThrough(Deployment run) {
+    return LongStream.of(0, run.since(), run.firstRead(), answers.progress(run))
+        .filter(time -> time < LookBack.LAST_CLOCK)
+        .max()
+        .orElseThrow();
   }
 
   /** The test is for a worker's thread. A run with an end stays until then, and needs no move. */

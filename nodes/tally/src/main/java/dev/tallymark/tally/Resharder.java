@@ -70,6 +70,7 @@ final class Resharder {
   private final Takeovers takeovers;
   private final Workers planners;
   private final ImmovablePrograms immovable;
+  private final ExpiryRelease expiry;
   private final Alarm look;
 
   // By the ids of runs.
@@ -100,6 +101,7 @@ final class Resharder {
     takeovers = new Takeovers(host.clock(), catalog, answers, replacements);
     planners = new Workers(host, "reshard");
     immovable = new ImmovablePrograms(genesis, catalog, answers, replacements, planners);
+    expiry = new ExpiryRelease(host, catalog, immovable);
     look = new Alarm(host.clock(), this::look);
   }
 
@@ -199,6 +201,7 @@ final class Resharder {
     if (!(fleet.generations().leaving().orElse(null) instanceof Generation leaving)) {
       setbacks.clear();
       stoppedSince.clear();
+      expiry.forget();
       return;
     }
     look.within(LOOK_MILLIS);
@@ -207,6 +210,7 @@ final class Resharder {
       endOnceGood(leaving);
       return;
     }
+    expiry.look(runs.size());
     List<Deployment> known = runs.stream().filter(run -> hasCaughtUp.test(run.priority())).toList();
     List<Deployment> succeeded = known.stream().filter(run -> run.successor().isPresent()).toList();
     List<Change.Takeover> due = takeovers.due(succeeded);

@@ -393,6 +393,9 @@ public sealed interface Change {
    */
   record TakeOver(List<Takeover> runs) implements Change {}
 
+  /** These runs can move although their facts expire, so the resharding need not keep those. */
+  record NoteMovable(List<Long> runs) implements Change {}
+
   /** The other generation's twins are good copies. Refused while this one has runs. */
   record EndResharding(Generation leaving) implements Change {}
 

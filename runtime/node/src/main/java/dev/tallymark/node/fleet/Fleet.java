@@ -229,10 +229,7 @@ public record Fleet(
       return this;
     }
     Invariant.check(generations.has(wanted), "a generation is used only while the fleet has it");
-    return with(
-        version,
-        generations.leavingShards(),
-        new Generations(wanted, Optional.of(generation()), shards));
+    return with(version, generations.leavingShards(), generations.turningTo(wanted, shards));
   }
 
   /** None if the fleet does not have that generation. */

@@ -5,6 +5,7 @@ import static dev.tallymark.node.fleet.Transition.unchanged;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The changes that take a fleet from one generation of shards to the next. Each run first gets a
@@ -40,20 +41,39 @@ public final class Resharding {
   }
 
   /**
-   * Whether the expiry would take the first of the facts that a run has read which has yet to move.
-   * It might then never move. Those who propose and admit an expiry ask this, and not the
-   * transition, since a stored log must replay as it did.
+   * Whether the expiry would take the first of the facts that a run {@linkplain #keepingFacts may
+   * need}. Those who propose and admit an expiry ask this, and not the transition, since a stored
+   * log must replay as it did.
    */
   public static boolean isHinderedBy(Change.Expire expiry, Fleet fleet) {
     return fleet.generations().leaving().isPresent()
-        && fleet
-            .restartable()
-            .filter(run -> !run.generation().equals(fleet.generation()) && needsHistory(run))
-            .filter(
+        && keepingFacts(fleet)
+            .anyMatch(
                 run ->
                     run.firstRead() <= expiry.through()
-                        || (!expiry.onlyPurges() && run.since() <= expiry.through()))
-            .anyMatch(run -> MissingFacts.ofRun(fleet, run).isEmpty());
+                        || (!expiry.onlyPurges() && run.since() <= expiry.through()));
+  }
+
+  /** The runs that have yet to move, have all their facts, and might never move without them. */
+  public static Stream<Deployment> keepingFacts(Fleet fleet) {
+    return fleet
+        .restartable()
+        .filter(run -> !run.generation().equals(fleet.generation()) && needsHistory(run))
+        .filter(run -> !fleet.generations().movable().contains(run.id()))
+        .filter(run -> MissingFacts.ofRun(fleet, run).isEmpty());
+  }
+
+  /** The fleet as it would be if no fact up to that time were left. */
+  public static Fleet supposingExpiry(Fleet fleet, long through) {
+    Retention now = fleet.retention();
+    return fleet.with(fleet.version(), now.expiring(Math.max(through, now.expiredThrough())));
+  }
+
+  static Transition noteMovable(Fleet fleet, List<Long> runs) {
+    Generations both = fleet.generations();
+    return both.leaving().isEmpty() || both.movable().containsAll(runs)
+        ? unchanged(fleet, true)
+        : changed(fleet.with(fleet.version() + 1, fleet.shards(), both.withMovable(runs)));
   }
 
   static Transition begin(Fleet fleet, List<List<String>> shards) {
@@ -67,10 +87,7 @@ public final class Resharding {
     }
     var next = new Generation(fleet.version() + 1, shards.size());
     return changed(
-        fleet.with(
-            next.id(),
-            shards,
-            new Generations(next, Optional.of(fleet.generation()), fleet.shards())));
+        fleet.with(next.id(), shards, fleet.generations().turningTo(next, fleet.shards())));
   }
 
   static Transition turn(Fleet fleet, Generation to) {

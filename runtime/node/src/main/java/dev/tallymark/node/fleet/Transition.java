@@ -180,6 +180,7 @@ public record Transition(Fleet fleet, Outcome outcome) {
       case Change.TurnResharding(Generation to) -> Resharding.turn(fleet, to);
       case Change.AddSuccessors add -> Resharding.addSuccessors(fleet, add, reign);
       case Change.TakeOver(List<Change.Takeover> runs) -> Resharding.takeOver(fleet, runs);
+      case Change.NoteMovable(List<Long> runs) -> Resharding.noteMovable(fleet, runs);
       case Change.EndResharding(Generation leaving) -> Resharding.end(fleet, leaving);
     };
   }
