@@ -141,8 +141,8 @@ final class Cluster {
   }
 
   /**
-   * Whether a run from {@code since} reaches a close of a site that was written off after its
-   * program was added. The closes are the simulator's own record, not the catalog's.
+   * Whether a run from {@code since} reaches a close or a fact of a site that was written off after
+   * its program was added. Those are the simulator's own record, not the catalog's.
    */
   boolean readsWrittenOffFacts(long origin, long since) {
     return readsWrittenOffFacts(origin, since, newestFleet());
@@ -153,15 +153,16 @@ final class Cluster {
    */
   boolean readsWrittenOffFacts(long origin, long since, Fleet fleet) {
     return depots.values().stream()
-        .filter(
-            depot -> isWrittenOff(depot.name()) && since <= lastPossibleClose(depot, origin, fleet))
-        .anyMatch(
-            depot ->
-                fleets().headMap(origin).values().stream()
-                    .noneMatch(
-                        earlier ->
-                            earlier.sites().get(depot.name()) instanceof Site site
-                                && site.status().writeOff().filter(WriteOff::holds).isPresent()));
+        .filter(depot -> isWrittenOff(depot.name()) && since <= lastLostClock(depot, origin, fleet))
+        .anyMatch(depot -> wasAddedBeforeWriteOff(origin, depot));
+  }
+
+  private boolean wasAddedBeforeWriteOff(long origin, DepotRecord depot) {
+    return fleets().headMap(origin).values().stream()
+        .noneMatch(
+            earlier ->
+                earlier.sites().get(depot.name()) instanceof Site site
+                    && site.status().writeOff().filter(WriteOff::holds).isPresent());
   }
 
   /** A program that gave no {@code since} has accepted no loss, whenever it was added. */
@@ -172,7 +173,13 @@ final class Cluster {
             .anyMatch(
                 depot ->
                     isWrittenOff(depot.name())
-                        && since <= lastPossibleClose(depot, program.origin(), fleet));
+                        && since <= lastLostClock(depot, program.origin(), fleet));
+  }
+
+  /** A program that was running has also had the facts above the site's last close. */
+  private long lastLostClock(DepotRecord depot, long origin, Fleet fleet) {
+    long close = lastPossibleClose(depot, origin, fleet);
+    return wasAddedBeforeWriteOff(origin, depot) ? Math.max(close, depot.newestSent()) : close;
   }
 
   /** Once every tally disk was lost too, the fleet can only bound how far the site had closed. */

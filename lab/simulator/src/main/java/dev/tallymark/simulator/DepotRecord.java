@@ -50,6 +50,7 @@ final class DepotRecord {
   private final Expiries expiries;
   private final Set<String> announced = new TreeSet<>();
   private JoinQuorum promised = JoinQuorum.NONE;
+  private long newestSent = Time.NEVER;
   private int schemaRevision;
   private boolean mending;
   private boolean lost;
@@ -94,6 +95,15 @@ final class DepotRecord {
 
   long latestClose() {
     return closes.stream().mapToLong(NavigableMap::lastKey).max().orElseThrow();
+  }
+
+  void wasSent(Fact fact) {
+    newestSent = Math.max(newestSent, fact.clock());
+  }
+
+  /** The latest clock of a fact that it can have had. */
+  long newestSent() {
+    return newestSent;
   }
 
   boolean hadClosed(int stream, long through, long step) {

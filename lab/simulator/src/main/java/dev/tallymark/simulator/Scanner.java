@@ -205,6 +205,7 @@ final class Scanner {
 
   private Call appending(List<Fact> facts, boolean keepLate) {
     sent.addAll(facts);
+    facts.forEach(depot::wasSent);
     int stream = Revisions.NEWEST.streamNumber(facts.getFirst().stream());
     return (node, done) -> {
       if (!facts.stream().allMatch(fact -> Revisions.allows(node.schema(), fact))) {

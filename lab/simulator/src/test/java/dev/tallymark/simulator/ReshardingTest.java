@@ -232,31 +232,49 @@ class ReshardingTest {
 
   @Test
   void factsExpireWhileItWaitsForASilentDepot() {
+    Deployment program = deployAndSilenceOneOfThreeDepots();
+    begin(TWO);
+
+    assertThat(factsKeptLongAfterAScan()).isZero();
+    assertThat(steps()).hasSize(2);
+
+    ScriptedFleet.site("d001").forEach(member -> fleet.member(member).start());
+    fleet.settle();
+    fleet.close(30 * HOUR, "d001");
+    awaitEnd();
+    assertThat(fleet.answers("t2", program)).containsExactly(EARLY);
+  }
+
+  @Test
+  @KnownBug("the facts of d000")
+  void andAfterATwinHasRestartedBesideOne() {
+    deployAndSilenceOneOfThreeDepots();
+    fleet.tally("t0").crash();
+    fleet.tally("t0").start();
+
+    assertThat(factsKeptLongAfterAScan()).as("the facts of d000").isZero();
+  }
+
+  private Deployment deployAndSilenceOneOfThreeDepots() {
     fleet = new ScriptedFleet(3, 3, 1);
     keepFactsForTwoHours();
     Deployment program = deployMissing();
     deploy("due", DUE, LocalWork.ALL_ON_SHARDS);
     fleet.close(0, "d000", "d001", "d002");
     fleet.settle();
-    List<String> silent = List.of("d001-a", "d001-b");
-    silent.forEach(member -> fleet.member(member).crash());
-    begin(TWO);
+    ScriptedFleet.site("d001").forEach(member -> fleet.member(member).crash());
+    return program;
+  }
+
+  private int factsKeptLongAfterAScan() {
     fleet.scan("early", "d000", (Long) EARLY.getLast(), "arrive");
     fleet.close(30 * HOUR, "d000", "d002");
     fleet.world.run(60_000);
-
-    assertThat(steps()).hasSize(2);
     var pages = new ArrayList<Optional<Depot.Page>>();
     int scans = fleet.genesis().schema().streamNumber("scan");
     fleet.member("d000-a").call(node -> node.facts(scans, Optional.empty(), pages::add));
     fleet.settle();
-    assertThat(pages.getFirst().orElseThrow().rows()).as("the facts of d000").isEmpty();
-
-    silent.forEach(member -> fleet.member(member).start());
-    fleet.settle();
-    fleet.close(30 * HOUR, "d001");
-    awaitEnd();
-    assertThat(fleet.answers("t2", program)).containsExactly(EARLY);
+    return pages.getFirst().orElseThrow().rows().size();
   }
 
   @Test
@@ -380,7 +398,8 @@ class ReshardingTest {
       for (Lane lane : shard.generation().lanes()) {
         assertThat(WrittenOffSites.of(state).newest().orElseThrow().holds()).isFalse();
         var survived =
-            new TreeMap<>(Map.of("d001", new SurvivingCloses(List.of(), round, new TreeSet<>())));
+            new TreeMap<>(
+                Map.of("d001", new SurvivingCloses(List.of(), round, new TreeSet<>(), Time.NEVER)));
         state =
             after(
                 state,

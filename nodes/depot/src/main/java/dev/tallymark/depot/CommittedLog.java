@@ -3,6 +3,7 @@ package dev.tallymark.depot;
 import dev.tallymark.node.fleet.JoinQuorum;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.Mark;
+import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -51,6 +52,11 @@ public interface CommittedLog {
 
   /** How many entries are committed. Only while it leads, as with the reads below. */
   long length();
+
+  /** No fact in it has a later clock. Only the feeds ask. */
+  default long newestClock() {
+    return Time.NEVER;
+  }
 
   /** The entries before this one have expired. It moves only with a commit. */
   default long start() {

@@ -10,6 +10,7 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.Planned;
 import dev.tallymark.node.fleet.Priority;
+import dev.tallymark.node.fleet.Resharding;
 import dev.tallymark.node.line.ReplyBundles;
 import dev.tallymark.node.link.LaneShard;
 import dev.tallymark.node.link.Suspended;
@@ -68,6 +69,7 @@ final class ShardThread {
 
   // Touched on that thread only.
   private final Set<Long> suspendedEverywhere = new HashSet<>();
+  private boolean runsOnlySuccessors;
   private @Nullable Fleet newest;
   private long followDue = Long.MIN_VALUE;
   private long followMillis = FOLLOW_MILLIS;
@@ -120,6 +122,7 @@ final class ShardThread {
                         points,
                         store,
                         suspendedEverywhere::contains,
+                        () -> runsOnlySuccessors,
                         disclosureLimits,
                         isConfirmed),
                 change -> node.clock().after(0, () -> propose.accept(change)),
@@ -248,6 +251,7 @@ final class ShardThread {
     }
 
     Fleet own = newest.inLane(shard.lane());
+    runsOnlySuccessors = Resharding.runsOnlySuccessors(newest, shard.lane());
     if (slot == null) {
       slot = build.apply(own);
     }

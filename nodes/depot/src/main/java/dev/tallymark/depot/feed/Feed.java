@@ -368,7 +368,7 @@ final class Feed {
     }
     var out = new Out();
     logEnd.write(out);
-    return out.toBytes();
+    return out.signed(log.newestClock()).toBytes();
   }
 
   private boolean isOfThisLog(LogPoint point) {

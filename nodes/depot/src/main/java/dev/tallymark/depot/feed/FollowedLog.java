@@ -43,6 +43,11 @@ final class FollowedLog implements CommittedLog {
   }
 
   @Override
+  public long newestClock() {
+    return follower.newestClock();
+  }
+
+  @Override
   public long start() {
     return follower.start();
   }

@@ -171,7 +171,8 @@ public final class Log {
 
   /** What a {@link LogFollower} goes by. */
   public LogFollower.Head head() {
-    return new LogFollower.Head(committed, base, new TreeMap<>(rosterNews.headMap(committed)));
+    return new LogFollower.Head(
+        committed, base, new TreeMap<>(rosterNews.headMap(committed)), index().newestClock());
   }
 
   /** From any thread. */

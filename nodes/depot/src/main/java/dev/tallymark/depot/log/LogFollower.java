@@ -20,8 +20,13 @@ import org.jspecify.annotations.Nullable;
  * read then throws {@link Overtaken}, and never gives anything wrong.
  */
 public final class LogFollower {
-  /** The log as of one commit. It is made on the writer's thread, and never changes. */
-  public record Head(long length, Base base, NavigableMap<Long, Entry.RosterNews> rosterNews) {}
+  /**
+   * The log as of one commit. It is made on the writer's thread, and never changes.
+   *
+   * @param newestClock no fact in it has a later clock
+   */
+  public record Head(
+      long length, Base base, NavigableMap<Long, Entry.RosterNews> rosterNews, long newestClock) {}
 
   /** The log's start has moved since the follower's head was made. */
   public static final class Overtaken extends RuntimeException {
@@ -83,6 +88,10 @@ public final class LogFollower {
 
   public long length() {
     return head.length;
+  }
+
+  public long newestClock() {
+    return head.newestClock;
   }
 
   public Entry read(long position) {

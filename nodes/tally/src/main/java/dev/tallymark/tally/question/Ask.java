@@ -288,7 +288,7 @@ public final class Ask {
         source, () -> Result.of(NamedDepots.of(question, fleet, underEachTable), List.of()));
   }
 
-  private static Function<String, List<byte[]>> rowsOf(
+  static Function<String, List<byte[]>> rowsOf(
       ProgramVersion version, TableBounds tables, Revisions revisions) {
     return name ->
         tables.rowsOf(version.tables().getOrDefault(name, name), revisions).orElse(List.of());

@@ -3,7 +3,6 @@ package dev.tallymark.tally.twin;
 import dev.tallymark.node.Clock;
 import dev.tallymark.node.Host;
 import dev.tallymark.node.LineLimits;
-import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.node.link.Coverage;
 import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Inlink;
@@ -11,7 +10,6 @@ import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
 import dev.tallymark.node.link.Route;
-import dev.tallymark.seal.In;
 import dev.tallymark.seal.Time;
 import dev.tallymark.seal.flow.Forward;
 import java.util.Comparator;
@@ -176,7 +174,7 @@ final class BackfillFlow implements Inlink.Receiver, OldestFirst.Flow {
 
   @Override
   public void followsFrom(byte[] logEnd) {
-    frontier.furthest().heardTuples(depot, LogPoint.read(new In(logEnd)));
+    frontier.followsFrom(depot, logEnd);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.tallymark.node.link.Suspended;
 import dev.tallymark.tally.copy.TwinStore;
 import dev.tallymark.tally.exchange.Inbox;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
@@ -36,12 +37,15 @@ final class CopySoundness {
 
   private final Parts twin;
   private final LongPredicate isSuspendedEverywhere;
+  private final BooleanSupplier runsOnlySuccessors;
   private final EstablishedPrograms established = new EstablishedPrograms();
 
   private boolean caughtUp;
   private int beatsBehind;
 
-  CopySoundness(Parts twin, LongPredicate isSuspendedEverywhere) {
+  CopySoundness(
+      Parts twin, LongPredicate isSuspendedEverywhere, BooleanSupplier runsOnlySuccessors) {
+    this.runsOnlySuccessors = runsOnlySuccessors;
     this.twin = twin;
     this.isSuspendedEverywhere = isSuspendedEverywhere;
   }
@@ -108,10 +112,17 @@ final class CopySoundness {
   }
 
   /**
-   * Until then the twin may have to trade its checkpoint for a copy that is behind it elsewhere, so
-   * no sender may drop anything on its word.
+   * Whether senders may drop what it has saved. The worst that can befall a successor is to be
+   * given up, so new shards that have nothing else keep no facts for the sake of a silent depot.
    */
-  boolean isServedByAll() {
+  boolean mayVouch() {
+    return isServedByAll() || (runsOnlySuccessors.getAsBoolean() && isBeyondDoubt());
+  }
+
+  /**
+   * Until then the twin may have to trade its checkpoint for a copy that is behind it elsewhere.
+   */
+  private boolean isServedByAll() {
     return twin.frontier.status().hasHeardEveryDepot()
         && twin.inbox.hasHeardEveryShard()
         && !mayBeRefusedByTheOffice()

@@ -146,6 +146,7 @@ final class DepotSource implements Inlink.Receiver {
   private boolean fenced;
   private ClaimCodec codec = new ClaimCodec();
   private Saved saved = Saved.NOTHING;
+  private long newestFact = Time.NEVER;
 
   private boolean current;
   private boolean heard;
@@ -506,7 +507,18 @@ final class DepotSource implements Inlink.Receiver {
 
   @Override
   public void followsFrom(byte[] logEnd) {
-    context.furthest.heardTuples(depot, LogPoint.read(new In(logEnd)));
+    var in = new In(logEnd);
+    context.furthest.heardTuples(depot, LogPoint.read(in));
+    heardOfFactsThrough(in.signed());
+  }
+
+  /** No fact from which something has come has a later clock. It may lie above every close. */
+  long newestFact() {
+    return newestFact;
+  }
+
+  void heardOfFactsThrough(long clock) {
+    newestFact = Math.max(newestFact, clock);
   }
 
   @Override

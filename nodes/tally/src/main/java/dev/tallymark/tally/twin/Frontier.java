@@ -350,6 +350,15 @@ final class Frontier implements DepotSource.Owner {
     return source(depot).coverage();
   }
 
+  /** For a backfill's message, as {@link DepotSource#followsFrom} is for a live one. */
+  void followsFrom(String depot, byte[] logEnd) {
+    source(depot).followsFrom(logEnd);
+  }
+
+  long newestFact(String depot) {
+    return source(depot).newestFact();
+  }
+
   /** How to open a flow from the depot for some of the programs. */
   Order order(String depot, ProgramSet some) {
     return source(depot).orderOf(some.intersection(ordered), RowOrder.NONE);
@@ -620,6 +629,17 @@ final class Frontier implements DepotSource.Owner {
       (site.equals(SAVED_OFFICE) ? enrolOffice() : enrol(site))
           .progress()
           .restore(Coverage.read(in));
+    }
+  }
+
+  void writeNewestFacts(Out out) {
+    out.list(sources.values(), (source, o) -> o.text(source.depot()).signed(source.newestFact()));
+  }
+
+  /** After {@link #restore}. A checkpoint of formats 10 has none. */
+  void restoreNewestFacts(In in) {
+    for (int left = in.hasMore() ? in.index() : 0; left > 0; left--) {
+      source(in.text()).heardOfFactsThrough(in.signed());
     }
   }
 

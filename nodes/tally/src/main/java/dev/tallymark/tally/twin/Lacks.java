@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -149,7 +150,7 @@ public final class Lacks {
   }
 
   /** A rebuilt shard has nothing of a lost site, and would contradict what it has answered. */
-  void loseThoseThatForgot(WrittenOffSites lost) {
+  void loseThoseThatForgot(WrittenOffSites lost, BiPredicate<Deployment, String> mayRead) {
     for (Deployment run : evaluations.all().stream().map(Evaluation::program).toList()) {
       List<String> sites = lost.forgottenBy(run);
       if (!sites.isEmpty()) {
@@ -158,19 +159,25 @@ public final class Lacks {
             "no node has a copy, and it was built from facts of %s that are written off. Unless it goes on by itself beyond them, add it again with a `since`"
                 .formatted(String.join(" and ", sites)));
       } else {
-        suspendIfItMissed(run, lost);
+        suspendIfItMissed(run, lost, mayRead);
       }
     }
   }
 
   /** A change that was made while a site was silent waits for facts that will never come (I8). */
-  private void suspendIfItMissed(Deployment run, WrittenOffSites lost) {
+  private void suspendIfItMissed(
+      Deployment run, WrittenOffSites lost, BiPredicate<Deployment, String> mayRead) {
     List<String> sites =
-        lost.missedBy(
-            run,
-            depot -> latestClose(frontier.sealed(depot, run.id())),
-            depot -> latestClose(frontier.coverage(depot).usual()));
-    if (!sites.isEmpty() && !QuestionName.isQuestion(run.name())) {
+        lost
+            .missedBy(
+                run,
+                depot -> latestClose(frontier.sealed(depot, run.id())),
+                depot -> latestClose(frontier.coverage(depot).usual()),
+                depot -> frontier.sealed(depot, run.id()).position() == 0)
+            .stream()
+            .filter(depot -> !QuestionName.isQuestion(run.name()) && mayRead.test(run, depot))
+            .toList();
+    if (!sites.isEmpty()) {
       evaluations.suspend(
           run.id(),
           "it was changed while %s was silent, and lacks the facts of that site, which is written off. Replace it with `handover=false` and a `start` whose look-back is beyond them, or add it again with a `since`"

@@ -138,9 +138,8 @@ final class WriteOffFence {
           behind.add(program);
         }
       }
-      survived.put(
-          depot,
-          new SurvivingCloses(usual.marks().stream().map(Mark::through).toList(), round, behind));
+      List<Long> closes = usual.marks().stream().map(Mark::through).toList();
+      survived.put(depot, new SurvivingCloses(closes, round, behind, frontier.newestFact(depot)));
     }
     if (store.forgotten().filter(had -> hasLessThan(had, depots)).isPresent()) {
       // It has more programs than the twin that it relied on, which must not make up for that.

@@ -2,6 +2,7 @@ package dev.tallymark.node.fleet;
 
 import dev.tallymark.analyzer.lookback.LookBack;
 import dev.tallymark.analyzer.lookback.StartPoint;
+import dev.tallymark.node.Permit;
 import dev.tallymark.seal.Time;
 import java.time.Instant;
 import java.util.List;
@@ -69,6 +70,7 @@ public record MissingFacts(long through, List<String> writtenOff) {
         WrittenOffSites.of(fleet).sites().stream()
             .filter(site -> counts.test(WrittenOffSites.writeOffOf(site)))
             .filter(site -> since <= lostThrough(site, origin))
+            .filter(site -> lostThrough(site, origin) != Time.NEVER || mayHaveServed(site, fleet))
             .toList();
     long through =
         lost.stream().mapToLong(site -> lostThrough(site, origin)).max().orElse(Time.NEVER);
@@ -79,6 +81,11 @@ public record MissingFacts(long through, List<String> writtenOff) {
     return lost.isEmpty()
         ? Optional.empty()
         : Optional.of(new MissingFacts(through, lost.stream().map(Site::depot).toList()));
+  }
+
+  /** A site takes no fact until the catalog has its log, but the catalog may have forgotten. */
+  private static boolean mayHaveServed(Site site, Fleet fleet) {
+    return site.log().isPresent() || !site.mayBeginLog(Permit.FOUNDING, fleet);
   }
 
   private static long lostThrough(Site site, long origin) {

@@ -63,6 +63,21 @@ public final class Resharding {
         .filter(run -> MissingFacts.ofRun(fleet, run).isEmpty());
   }
 
+  /** Whether all that the lane runs could be given up, with no loss to any program. */
+  public static boolean runsOnlySuccessors(Fleet fleet, Lane lane) {
+    return fleet.generations().leaving().isPresent()
+        && fleet.generation().equals(lane.generation())
+        && fleet
+            .restartable()
+            .noneMatch(
+                run ->
+                    run.lane().equals(lane)
+                        || (run.successor().isEmpty()
+                            && run.previousRun()
+                                .filter(old -> old.lane().equals(lane))
+                                .isPresent()));
+  }
+
   /** The fleet as it would be if no fact up to that time were left. */
   public static Fleet supposingExpiry(Fleet fleet, long through) {
     Retention now = fleet.retention();

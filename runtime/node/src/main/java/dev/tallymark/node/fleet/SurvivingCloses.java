@@ -17,8 +17,10 @@ import java.util.stream.IntStream;
  * @param through by stream number, on the shard that had least
  * @param lastProgram programs with later ids have had nothing from the site
  * @param behind earlier programs that had less than the rest, and count as having had nothing
+ * @param newestFact no fact that any shard has had has a later clock
  */
-public record SurvivingCloses(List<Long> through, long lastProgram, SortedSet<Long> behind) {
+public record SurvivingCloses(
+    List<Long> through, long lastProgram, SortedSet<Long> behind, long newestFact) {
   public long of(long program, int stream) {
     return program > lastProgram || behind.contains(program) ? Time.NEVER : through(stream);
   }
@@ -36,7 +38,7 @@ public record SurvivingCloses(List<Long> through, long lastProgram, SortedSet<Lo
     return run.id() <= before.lastProgram
         && IntStream.range(0, before.through.size())
             .filter(stream -> before.through(stream) != Time.NEVER)
-            .filter(stream -> run.since() <= before.through(stream))
+            .filter(stream -> run.since() <= Math.max(before.through(stream), before.newestFact))
             .anyMatch(stream -> fellBehind || through(stream) < before.through(stream));
   }
 
@@ -47,18 +49,29 @@ public record SurvivingCloses(List<Long> through, long lastProgram, SortedSet<Lo
         IntStream.range(0, Math.max(through.size(), other.through.size()))
             .mapToObj(stream -> Math.min(through(stream), other.through(stream)))
             .toList();
-    return new SurvivingCloses(least, Math.min(lastProgram, other.lastProgram), both);
+    return new SurvivingCloses(
+        least,
+        Math.min(lastProgram, other.lastProgram),
+        both,
+        Math.max(newestFact, other.newestFact));
   }
 
+  /** Up to formats 10 it had no newest fact, and its {@code lastProgram} was never 0. */
   public void write(Out out) {
     out.list(through, (time, o) -> o.signed(time))
+        .natural(0)
+        .signed(newestFact)
         .natural(lastProgram)
         .list(behind, (id, o) -> o.natural(id));
   }
 
   public static SurvivingCloses read(In in) {
+    List<Long> through = in.list(In::signed);
+    long first = in.natural();
+    long newestFact = first == 0 ? in.signed() : Time.NEVER;
+    long lastProgram = first == 0 ? in.natural() : first;
     return new SurvivingCloses(
-        in.list(In::signed), in.natural(), new TreeSet<>(in.list(In::natural)));
+        through, lastProgram, new TreeSet<>(in.list(In::natural)), newestFact);
   }
 
   public static void writeAll(SortedMap<String, SurvivingCloses> byDepot, Out out) {

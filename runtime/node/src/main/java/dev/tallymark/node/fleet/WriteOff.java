@@ -76,8 +76,24 @@ public record WriteOff(
     return forgottenPast().map(past -> past.throughFor(origin)).orElseGet(this::heardThrough);
   }
 
-  /** The latest clock of a fact under those closes. */
+  /**
+   * The latest clock of a fact that a new run of the program would lack. One that was there at the
+   * write-off has also had the facts above the site's closes, and may have answered from them.
+   */
   long latestFactFor(long origin, SiteStatus site) {
+    return Math.max(
+        latestClosedFact(origin, site), origin <= lastProgram() ? newestFact() : Time.NEVER);
+  }
+
+  /** No fact that any lane has had has a later clock. */
+  long newestFact() {
+    return survivedAtFirst.values().stream()
+        .mapToLong(SurvivingCloses::newestFact)
+        .max()
+        .orElse(Time.NEVER);
+  }
+
+  private long latestClosedFact(long origin, SiteStatus site) {
     if (forgottenPast().isPresent()) {
       long through = lostThroughFor(origin);
       return site.closedAhead()

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** The sites of one version of the catalog that are written off, or about to be. */
@@ -64,19 +65,26 @@ public record WrittenOffSites(List<Site> sites, List<PlacedShard> shards) {
    *
    * @param sealed by depot, the latest close that the run has been sealed
    * @param usual the same for the rest of its lane
+   * @param hasNothing whether the run has been sealed none of the depot's log
    */
   public List<String> missedBy(
-      Deployment run, ToLongFunction<String> sealed, ToLongFunction<String> usual) {
+      Deployment run,
+      ToLongFunction<String> sealed,
+      ToLongFunction<String> usual,
+      Predicate<String> hasNothing) {
     long begins = run.isCatchUp() ? run.startPoint().scope().until() : run.startPoint().start();
     var missed = new ArrayList<String>();
     for (Site site : sites) {
       WriteOff lost = writeOffOf(site);
       long ofLane = usual.applyAsLong(site.depot());
       long heard = ofLane == Time.NEVER ? lost.lostThroughFor(run.origin()) : ofLane;
+      boolean hasLess =
+          sealed.applyAsLong(site.depot()) < Math.min(heard, Math.max(begins, Time.NEVER + 1))
+              || (lost.newestFact() != Time.NEVER && hasNothing.test(site.depot()));
       if (run.id() != run.origin()
           && run.origin() <= lost.lastProgram()
           && run.since() <= lost.latestFactFor(run.origin(), site.status())
-          && sealed.applyAsLong(site.depot()) < Math.min(heard, Math.max(begins, Time.NEVER + 1))) {
+          && hasLess) {
         missed.add(site.depot());
       }
     }

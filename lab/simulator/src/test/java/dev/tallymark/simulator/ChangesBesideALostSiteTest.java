@@ -1,0 +1,127 @@
+package dev.tallymark.simulator;
+
+import static dev.tallymark.simulator.ScriptedFleet.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallymark.node.fleet.Change;
+import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** d001 burns down. A change must not drop what a program had of it, and must stop no other. */
+class ChangesBesideALostSiteTest {
+  /** The arguments go into the first scan, between the two, and into the second. */
+  private static final String QUIET =
+      """
+      .decl o(parcel: symbol) .output o
+      o(p) :- scan{parcel: p, at: t, status: "arrive"%s}, %s
+              !{ scan{parcel: p, at: u%s}, t < u, u <= t + 10h }.
+      """;
+
+  private static final String ANYWHERE = QUIET.formatted("", "", "");
+
+  private final ScriptedFleet fleet = new ScriptedFleet(3, 3, 1);
+  private final Reviser ann = new Reviser(fleet, "t0");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEditWaitsUntilItsLookBackHasPassedTheFactsAboveTheClose(boolean twinsRestart) {
+    Deployment program = ann.deploy("p", ANYWHERE);
+    fleet.scan("unclosed", "d001", 30 * HOUR, "arrive");
+    fleet.close(12 * HOUR, "d001");
+    fleet.close(34 * HOUR, "d000", "d002");
+    fleet.world.run(30_000);
+    burn();
+    if (twinsRestart) {
+      List.of("t0", "t1").forEach(twin -> fleet.tally(twin).crash());
+      List.of("t0", "t1").forEach(twin -> fleet.tally(twin).start());
+      fleet.world.run(10_000);
+    }
+    writeOff();
+
+    assertThat(ann.replace(program, edited(ANYWHERE)))
+        .isInstanceOfSatisfying(
+            ReplaceOutcome.CannotStart.class,
+            refusal -> assertThat(refusal.reasons().get("p")).contains("written off"));
+    closeTheOthers(72 * HOUR);
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of("unclosed"));
+    assertThat(ann.replace(program, edited(ANYWHERE))).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
+  void anEditWhileASiteIsSilentThatHadNeverClosed() {
+    Deployment program = ann.deploy("p", ANYWHERE);
+    fleet.scan("unclosed", "d001", 30 * HOUR, "arrive");
+    closeTheOthers(34 * HOUR);
+    burn();
+    assertThat(ann.replace(program, edited(ANYWHERE), 35 * HOUR))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    writeOff();
+    closeTheOthers(72 * HOUR);
+
+    assertThat(fleet.tally("t0").node().suspended(ann.now("p")).orElseThrow()).contains("d001");
+  }
+
+  @Test
+  void aWriteOffSuspendsOnlyTheChangedProgramsThatCanReadTheSite() {
+    String named = QUIET.formatted(", depot: \"d000\"", "", ", depot: \"d000\"");
+    String north = QUIET.formatted(", depot: d", "region(d, \"north\"),", ", depot: d");
+    String south = north.replace("north", "south");
+    String seenAnywhere = QUIET.formatted("", "", ", depot: \"d000\"");
+    List<String> sources = List.of(named, north, south, seenAnywhere);
+    ann.putTable("region", List.of(List.of("d000", "north"), List.of("d001", "south")));
+    List<Deployment> programs =
+        sources.stream().map(text -> ann.deploy("p" + sources.indexOf(text), text)).toList();
+    fleet.scan("here", "d000", 33 * HOUR, "arrive");
+    fleet.scan("there", "d001", 30 * HOUR, "arrive");
+    fleet.close(34 * HOUR, "d001");
+    closeTheOthers(34 * HOUR);
+    burn();
+    for (int i = 0; i < sources.size(); i++) {
+      assertThat(ann.replace(programs.get(i), edited(sources.get(i))))
+          .isInstanceOf(ReplaceOutcome.Done.class);
+    }
+    writeOff();
+    closeTheOthers(72 * HOUR);
+
+    assertThat(programs)
+        .map(one -> fleet.tally("t0").node().suspended(ann.now(one.name())).isPresent())
+        .containsExactly(false, false, true, true);
+    assertThat(fleet.answers("t0", programs.get(0))).containsExactly(List.of("here"));
+    assertThat(fleet.answers("t0", programs.get(1))).containsExactly(List.of("here"));
+  }
+
+  @Test
+  void aDepotThatNeverServedHasLostNoFact() {
+    String seen = ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p}.";
+    fleet.scan("first", "d000", HOUR, "arrive");
+    fleet.catalog.apply(new Change.AddSite("d600", ScriptedFleet.site("d600"), "hash"));
+    fleet.settle();
+    fleet.catalog.apply(new Change.WriteOffSite("d600", "a typo", "admin"));
+    fleet.world.run(30_000);
+
+    assertThat(fleet.answers("t0", ann.deploy("all", seen))).containsExactly(List.of("first"));
+  }
+
+  /** It means the same, but no arrangement has the column that it adds. */
+  private static String edited(String source) {
+    return source.replace("}, t < u", ", route: r}, r != \"test\", t < u");
+  }
+
+  private void burn() {
+    ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+  }
+
+  private void writeOff() {
+    fleet.catalog.apply(new Change.WriteOffSite("d001", "fire", "admin"));
+    fleet.world.run(30_000);
+  }
+
+  private void closeTheOthers(long through) {
+    fleet.close(through, "d000", "d002");
+    fleet.world.run(30_000);
+  }
+}
