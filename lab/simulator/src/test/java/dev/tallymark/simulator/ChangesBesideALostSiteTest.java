@@ -36,9 +36,7 @@ class ChangesBesideALostSiteTest {
     fleet.world.run(30_000);
     burn();
     if (twinsRestart) {
-      List.of("t0", "t1").forEach(twin -> fleet.tally(twin).crash());
-      List.of("t0", "t1").forEach(twin -> fleet.tally(twin).start());
-      fleet.world.run(10_000);
+      restartTheTwins();
     }
     writeOff();
 
@@ -60,6 +58,7 @@ class ChangesBesideALostSiteTest {
     assertThat(ann.replace(program, edited(ANYWHERE), 35 * HOUR))
         .isInstanceOf(ReplaceOutcome.Done.class);
     writeOff();
+    restartTheTwins();
     closeTheOthers(72 * HOUR);
 
     assertThat(fleet.tally("t0").node().suspended(ann.now("p")).orElseThrow()).contains("d001");
@@ -113,6 +112,12 @@ class ChangesBesideALostSiteTest {
 
   private void burn() {
     ScriptedFleet.site("d001").forEach(node -> fleet.member(node).crash());
+  }
+
+  private void restartTheTwins() {
+    List.of("t0", "t1").forEach(twin -> fleet.tally(twin).crash());
+    List.of("t0", "t1").forEach(twin -> fleet.tally(twin).start());
+    fleet.world.run(10_000);
   }
 
   private void writeOff() {

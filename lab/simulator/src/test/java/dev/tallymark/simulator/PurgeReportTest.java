@@ -9,7 +9,10 @@ import dev.tallymark.fakes.Machine;
 import dev.tallymark.language.core.Reference;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
+import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.PurgeReports;
+import dev.tallymark.node.fleet.Retention;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +46,27 @@ class PurgeReportTest {
   @Test
   void alsoIfThatHasRowsOfItsOwn() {
     holdBack(OWN);
+  }
+
+  @Test
+  void alsoIfAnEarlierBuildHasPurgedTheOffice() {
+    deploy("names", SHARED);
+    fleet.close(100_000, "d000", "d001", OFFICE);
+    watch();
+    List<String> office = ScriptedFleet.site(OFFICE);
+    office.forEach(member -> fleet.nodes.member(member).crash());
+    Fleet now = fleet.nodes.catalog.fleet();
+    Retention noted = now.retention();
+    var ofFormats10 =
+        new Retention(noted.factsMillis(), noted.answersMillis(), noted.purgedThrough());
+    fleet.nodes.catalog.loseChangesSince(now.with(now.version(), ofFormats10));
+    office.forEach(member -> fleet.nodes.member(member).start());
+    watch();
+    assertThat(PurgeReports.awaited(fleet.nodes.catalog.fleet())).containsExactly("t0", "t1");
+
+    fleet.close(100_000, "d002");
+    watch();
+    assertThat(fleet.reportedPurge()).isEqualTo(fleet.purgedThrough());
   }
 
   private void holdBack(String rules) {

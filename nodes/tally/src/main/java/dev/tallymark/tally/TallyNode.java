@@ -212,7 +212,7 @@ public final class TallyNode implements Tally {
     replanner = new Replanner(host.clock(), catalog, restarts);
     purges =
         new PurgeReporter(
-            host, catalog, this::purgedThrough, () -> health() instanceof Health.Serving);
+            host, catalog, this::purgedThrough, () -> health() instanceof Health.Serving, () -> false);
     purges.follow(catalog.current());
     hosted =
         new HostedGenerations(

@@ -150,7 +150,7 @@ public final class Lacks {
   }
 
   /** A rebuilt shard has nothing of a lost site, and would contradict what it has answered. */
-  void loseThoseThatForgot(WrittenOffSites lost, BiPredicate<Deployment, String> mayRead) {
+  void loseThoseThatForgot(WrittenOffSites lost) {
     for (Deployment run : evaluations.all().stream().map(Evaluation::program).toList()) {
       List<String> sites = lost.forgottenBy(run);
       if (!sites.isEmpty()) {
@@ -158,14 +158,12 @@ public final class Lacks {
             List.of(run.id()),
             "no node has a copy, and it was built from facts of %s that are written off. Unless it goes on by itself beyond them, add it again with a `since`"
                 .formatted(String.join(" and ", sites)));
-      } else {
-        suspendIfItMissed(run, lost, mayRead);
       }
     }
   }
 
   /** A change that was made while a site was silent waits for facts that will never come (I8). */
-  private void suspendIfItMissed(
+  void suspendIfItMissed(
       Deployment run, WrittenOffSites lost, BiPredicate<Deployment, String> mayRead) {
     List<String> sites =
         lost

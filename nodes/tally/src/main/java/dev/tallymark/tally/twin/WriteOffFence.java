@@ -36,6 +36,9 @@ final class WriteOffFence {
 
     /** The programs that would go on without facts that they have had are not to go on. */
     void suspendThoseThatForgot(WrittenOffSites lost);
+
+    /** Nor are those that were changed, and have not had them again. */
+    void suspendThoseThatMissed(WrittenOffSites lost);
   }
 
   private final Host host;
@@ -84,9 +87,13 @@ final class WriteOffFence {
         last.chosen(place.lane(), place.shard()).equals(OptionalLong.of(state.token()));
     if (!settled && chosen && lost.haveEnded(state.round())) {
       settled = true;
-      state = state.won();
       closed = lost;
       parts.suspendThoseThatForgot(lost);
+      // Not again at each start, since what an earlier build has let pass may be long past it.
+      if (state.lastWon() < state.round()) {
+        parts.suspendThoseThatMissed(lost);
+      }
+      state = state.won();
       frontier.cuts().closeForEver(lost.closing());
       parts.exchangeIn(OptionalLong.of(state.round()));
     } else if (settled && !lost.closing().stream().allMatch(frontier.cuts()::isWrittenOff)) {

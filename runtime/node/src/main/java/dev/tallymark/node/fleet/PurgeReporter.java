@@ -23,6 +23,7 @@ public final class PurgeReporter {
   private final Catalog catalog;
   private final LongSupplier dropped;
   private final BooleanSupplier isMended;
+  private final BooleanSupplier hasBeenPurged;
   private final Alarm tick;
   private long erased = Time.NEVER;
 
@@ -39,8 +40,12 @@ public final class PurgeReporter {
    * @param dropped the time through which the node has deleted all ended rows. It falls when the
    *     node is given such rows again.
    * @param isMended whether it has no more use for the damaged stores that it has set aside
+   * @param hasBeenPurged whether this node has a log of the office from which a purge has taken
+   *     entries
    */
-  public PurgeReporter(Host host, Catalog catalog, LongSupplier dropped, BooleanSupplier isMended) {
+  public PurgeReporter(
+      Host host, Catalog catalog, LongSupplier dropped, BooleanSupplier isMended, BooleanSupplier hasBeenPurged) {
+    this.hasBeenPurged = hasBeenPurged;
     this.isMended = isMended;
     this.host = host;
     this.catalog = catalog;
@@ -64,6 +69,13 @@ public final class PurgeReporter {
     Fleet fleet = catalog.current();
     follow(fleet);
     Retention retention = fleet.retention();
+    // Formats 10 kept no note of their purges, whose rows any node may still have.
+    if (!retention.hasEndedRows()
+        && retention.reports().equals(PurgeReports.NONE)
+        && hasBeenPurged.getAsBoolean()) {
+      propose(new Change.ReportEndedRows());
+      return;
+    }
     long done = PurgeReports.doneThrough(fleet);
     long now = Math.min(dropped.getAsLong(), retention.purgedThrough());
     if (retention.hasEndedRows() && host.disk().keepsDamagedStores()) {
@@ -82,12 +94,17 @@ public final class PurgeReporter {
       erase(now, fleet);
     }
     long told = retention.reports().of(host.name());
-    if (!isProposing
-        && erased != told
+    if (erased != told
         && Math.max(erased, told) > done
         && PurgeReports.reporters(fleet).contains(host.name())) {
+      propose(new Change.ReportPurged(host.name(), erased));
+    }
+  }
+
+  private void propose(Change change) {
+    if (!isProposing) {
       isProposing = true;
-      catalog.propose(new Change.ReportPurged(host.name(), erased), _ -> isProposing = false);
+      catalog.propose(change, _ -> isProposing = false);
     }
   }
 
