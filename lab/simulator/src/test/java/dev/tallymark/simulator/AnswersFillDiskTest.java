@@ -122,7 +122,6 @@ class AnswersFillDiskTest {
   }
 
   @Test
-  @KnownBug("at a node with room")
   void aCriticalProgramIsNotStoppedForADiskThatSomethingElseHasFilled() {
     Deployment alert = deployCritical("critical", HOG);
     fleet.tally("t2").disk().setFreeBytes(50 << 20);
@@ -133,13 +132,55 @@ class AnswersFillDiskTest {
   }
 
   @Test
-  @KnownBug("at a node with room")
   void norIsANormalOne() {
     Deployment report = deploy("report", HOG, "ann");
     fleet.tally("t2").disk().setFreeBytes(50 << 20);
     scan(12);
 
     assertThat(fleet.tally("t0").node().suspended(report)).as("at a node with room").isEmpty();
+  }
+
+  @Test
+  void itIsIfAnotherNodeIsShortToo() {
+    checkThatItIsStoppedAfter(() -> fleet.tally("t1").disk().setFreeBytes(100 << 20));
+  }
+
+  @Test
+  void orDead() {
+    checkThatItIsStoppedAfter(() -> fleet.tally("t1").crash());
+  }
+
+  @Test
+  void itIsNotIfAReturningNodeFillsItsDiskWithWhatItHasMissed() {
+    Deployment alert = deployCritical("critical", HOG);
+    FakeDisk disk = fleet.tally("t2").disk();
+    fleet.tally("t2").crash();
+    scan(50);
+    long[] free = {130 << 20};
+    disk.setFreeBytes(free[0]);
+    disk.observe(
+        batch -> {
+          free[0] = Math.max(40 << 20, free[0] - 2 * bytesIn(Space.ANSWERS, batch));
+          disk.setFreeBytes(free[0]);
+        });
+    fleet.tally("t2").start();
+    fleet.world.run(30_000);
+
+    assertThat(free[0]).isEqualTo(40 << 20);
+    assertThat(stops(alert)).isEmpty();
+  }
+
+  private void checkThatItIsStoppedAfter(Runnable secondFault) {
+    Deployment alert = deployCritical("critical", HOG);
+    fleet.tally("t2").disk().setFreeBytes(50 << 20);
+    secondFault.run();
+    scan(20);
+
+    assertThat(stops(alert))
+        .first()
+        .extracting(Tally.Stop::reason)
+        .asString()
+        .contains("fill the disk");
   }
 
   @Test

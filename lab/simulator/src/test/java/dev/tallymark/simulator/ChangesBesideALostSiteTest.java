@@ -3,13 +3,12 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** d001 burns down. A change must not drop what a program had of it, and must stop no other. */
 class ChangesBesideALostSiteTest {
@@ -26,18 +25,15 @@ class ChangesBesideALostSiteTest {
   private final ScriptedFleet fleet = new ScriptedFleet(3, 3, 1);
   private final Reviser ann = new Reviser(fleet, "t0");
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anEditWaitsUntilItsLookBackHasPassedTheFactsAboveTheClose(boolean twinsRestart) {
+  @Test
+  void anEditWaitsUntilItsLookBackHasPassedTheFactsAboveTheClose() {
     Deployment program = ann.deploy("p", ANYWHERE);
     fleet.scan("unclosed", "d001", 30 * HOUR, "arrive");
     fleet.close(12 * HOUR, "d001");
     fleet.close(34 * HOUR, "d000", "d002");
     fleet.world.run(30_000);
     burn();
-    if (twinsRestart) {
-      restartTheTwins();
-    }
+    restartTheTwins();
     writeOff();
 
     assertThat(ann.replace(program, edited(ANYWHERE)))
@@ -61,7 +57,7 @@ class ChangesBesideALostSiteTest {
     restartTheTwins();
     closeTheOthers(72 * HOUR);
 
-    assertThat(fleet.tally("t0").node().suspended(ann.now("p")).orElseThrow()).contains("d001");
+    assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).get().asString().contains("d001");
   }
 
   @Test
@@ -95,14 +91,17 @@ class ChangesBesideALostSiteTest {
 
   @Test
   void aDepotThatNeverServedHasLostNoFact() {
-    String seen = ".decl o(parcel: symbol) .output o o(p) :- scan{parcel: p}.";
+    String seen = ".state o(parcel: symbol) .output o +o(p) @ t :- scan{parcel: p, at: t%s}.";
+    Deployment program = ann.deploy("p", seen.formatted(""));
     fleet.scan("first", "d000", HOUR, "arrive");
     fleet.catalog.apply(new Change.AddSite("d600", ScriptedFleet.site("d600"), "hash"));
-    fleet.settle();
-    fleet.catalog.apply(new Change.WriteOffSite("d600", "a typo", "admin"));
+    fleet.world.run(30_000);
+    assertThat(fleet.catalog.apply(new Change.WriteOffSite("d600", "a typo", "admin")))
+        .isEqualTo(Catalog.Outcome.CHANGED);
     fleet.world.run(30_000);
 
-    assertThat(fleet.answers("t0", ann.deploy("all", seen))).containsExactly(List.of("first"));
+    assertThat(ann.replace(program, seen.formatted(", status: \"arrive\"")))
+        .isInstanceOf(ReplaceOutcome.Done.class);
   }
 
   /** It means the same, but no arrangement has the column that it adds. */

@@ -171,7 +171,7 @@ public final class TallyNode implements Tally {
             catalog.current(),
             this::planOf,
             this::suspendHere,
-            this::stopEverywhere,
+            new ShortDisk(),
             sites::timeOfDay);
     Consumer<Change> propose = change -> catalog.propose(change, _ -> {});
     var knownPoints = new KnownPoints(host.disk());
@@ -776,10 +776,6 @@ public final class TallyNode implements Tally {
     }
   }
 
-  private void stopEverywhere(Deployment run, String reason) {
-    inquiries.stop(run, reason);
-  }
-
   private void suspendHere(Suspended one) {
     hosted.slots().values().forEach(shard -> shard.suspend(one));
   }
@@ -888,10 +884,32 @@ public final class TallyNode implements Tally {
     hand(route.sender(), twin -> twin.receive(route.to(), from, Reply.read(in)));
   }
 
+  private final class ShortDisk implements Answers.Node {
+    @Override
+    public boolean hasCaughtUp() {
+      return isWhole();
+    }
+
+    @Override
+    public boolean othersHaveRoom() {
+      return lookout.othersHaveRoom();
+    }
+
+    @Override
+    public void stopEverywhere(Deployment run, String reason) {
+      inquiries.stop(run, reason);
+    }
+  }
+
   private final class Here implements Lookout.Here {
     @Override
     public Health health() {
       return TallyNode.this.health();
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return answers.haveRoom();
     }
 
     @Override

@@ -59,6 +59,24 @@ public record RocksPlace(
 
   @Override
   public Store open() {
+    try {
+      return openAsItIs();
+    } catch (Failure failure) {
+      roomToOpen().giveUp();
+      throw failure;
+    }
+  }
+
+  @Override
+  public void keepRoomToOpen() {
+    roomToOpen().keep(data.resolve("store").toFile().getUsableSpace());
+  }
+
+  private RoomToOpen roomToOpen() {
+    return new RoomToOpen(data.resolve("store"), settings.roomToOpenBytes());
+  }
+
+  private Store openAsItIs() {
     RocksDB.loadLibrary();
     Path store = data.toAbsolutePath().resolve("store");
     List<Path> damaged;
@@ -240,6 +258,7 @@ public record RocksPlace(
   public void setAside() {
     Path store = data.resolve("store");
     Path aside = data.resolve(DamagedDirectory.PREFIX + System.currentTimeMillis());
+    roomToOpen().giveUp();
     try {
       if (Files.exists(store)) {
         Files.move(store, aside);

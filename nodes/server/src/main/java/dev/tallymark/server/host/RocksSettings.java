@@ -59,6 +59,15 @@ public record RocksSettings(
     return new RocksSettings(memtableBytes, busyMemtableBytes, cacheBytes, backgroundJobs, millis);
   }
 
+  /** For a memtable that could not be written, and the start of the next. A site has a spare. */
+  long roomToOpenBytes() {
+    return isOfASite() ? 0 : memtableBytes * 3 / 2;
+  }
+
+  private boolean isOfASite() {
+    return equals(DEPOT) || equals(OFFICE);
+  }
+
   Options options() {
     // The options keep their own references to the cache and the filter.
     try (Cache cache = new LRUCache(cacheBytes, 0);
@@ -95,7 +104,7 @@ public record RocksSettings(
               .setKeepLogFileNum(2)
               .setStatsDumpPeriodSec(0)
               .setStatsPersistPeriodSec(0);
-      return equals(DEPOT) || equals(OFFICE) ? forAppendOnlyLog(options) : withSpacesApart(options);
+      return isOfASite() ? forAppendOnlyLog(options) : withSpacesApart(options);
     }
   }
 

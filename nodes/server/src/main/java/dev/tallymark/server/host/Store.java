@@ -61,6 +61,9 @@ public interface Store extends AutoCloseable {
 
     /** Deletes the snapshot that a backup has claimed, if that backup was broken off. */
     default void dropAbandonedBackup() {}
+
+    /** Holds back some of the disk, for an {@link #open} that would find none. */
+    default void keepRoomToOpen() {}
   }
 
   byte @Nullable [] get(byte[] key);

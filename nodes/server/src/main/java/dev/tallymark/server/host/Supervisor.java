@@ -256,6 +256,7 @@ public final class Supervisor<R> {
         () -> {
           store.tidy();
           place.dropAbandonedBackup();
+          place.keepRoomToOpen();
           tidyLater(store, scrubber);
         });
   }

@@ -28,7 +28,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -43,6 +42,17 @@ import java.util.stream.Collectors;
  * neither loses an answer nor repeats one.
  */
 public final class Answers {
+  /** What it needs of its node when the disk runs short. */
+  public interface Node {
+    boolean hasCaughtUp();
+
+    /** Whether the fleet could go on without this node. */
+    boolean othersHaveRoom();
+
+    /** It is called again for as long as the run's answers keep coming. */
+    void stopEverywhere(Deployment run, String reason);
+  }
+
   private static final long SAVE_MILLIS = 1_000;
 
   /** Depots close on the second, and by this time the answers to that are out. */
@@ -78,7 +88,7 @@ public final class Answers {
       Fleet fleet,
       Function<Deployment, Planned> plans,
       Consumer<Suspended> whenSuspended,
-      BiConsumer<Deployment, String> stopEverywhere,
+      Node node,
       Supplier<OptionalLong> sitesTime) {
     this.host = host;
     this.genesis = genesis;
@@ -88,8 +98,7 @@ public final class Answers {
     writer = new AnswerWriter(host, sitesTime);
     disclosureLimits = new DisclosureLimits(fleet, List.of(), false);
     diskGuard =
-        new DiskGuard(
-            host.clock(), host.disk().scratch()::freeDiskBytes, () -> this.fleet, stopEverywhere);
+        new DiskGuard(host.clock(), host.disk().scratch()::freeDiskBytes, () -> this.fleet, node);
     evidence = new EvidenceStore(host.disk(), genesis::schema);
     newLane =
         lane ->
@@ -166,6 +175,11 @@ public final class Answers {
     if (writer.abandon(token)) {
       follow(fleet);
     }
+  }
+
+  /** Whether this node's disk is far from stopping a critical program. */
+  public boolean haveRoom() {
+    return host.disk().scratch().freeDiskBytes() >= DiskGuard.ALWAYS_SHORT_BYTES;
   }
 
   /** Any thread may ask. */

@@ -6,7 +6,6 @@ import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Priority;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -16,10 +15,13 @@ import java.util.function.Supplier;
  * Once the disk is short it counts what comes for each program. When an author has had a good part
  * of the room that is left, those of their programs that go on writing more than their share are
  * stopped. So a program that writes little is never stopped for another's answers.
+ *
+ * <p>That stops them at every node. So if something else has taken even the last room, and the
+ * fleet can do without this node, it rather lets its disk fill, and fails alone.
  */
 final class DiskGuard {
   private static final long SHORT_BYTES = 2L << 30;
-  private static final long ALWAYS_SHORT_BYTES = 128 << 20;
+  static final long ALWAYS_SHORT_BYTES = 128 << 20;
 
   /** The catalog's, and the only part that critical programs must leave. */
   private static final long RESERVE_BYTES = 64 << 20;
@@ -34,6 +36,9 @@ final class DiskGuard {
 
   /** A disk that has lost no room in this time is not being filled, since answers also expire. */
   private static final long STEADY_MILLIS = 600_000;
+
+  /** So many answers while the disk went down to its reserve are what has taken that room. */
+  private static final long GUILTY_BYTES = (ALWAYS_SHORT_BYTES - RESERVE_BYTES) / 4;
 
   private static final long REPEAT_MILLIS = 500;
 
@@ -50,27 +55,23 @@ final class DiskGuard {
   private final Clock clock;
   private final LongSupplier freeBytes;
   private final Supplier<Fleet> fleet;
-  private final BiConsumer<Deployment, String> stop;
+  private final Answers.Node node;
 
   /** By origin, so that resuming a program forgives nothing. */
   private final Map<Long, Written> programs = new HashMap<>();
 
   private final Map<String, Long> authors = new HashMap<>();
   private long all;
+  private long tookLastRoom;
   private long mostFree;
   private long lookedAt;
   private long freeAtLook = Long.MAX_VALUE;
 
-  /** {@code stop} is called again for as long as the run's answers keep coming. */
-  DiskGuard(
-      Clock clock,
-      LongSupplier freeBytes,
-      Supplier<Fleet> fleet,
-      BiConsumer<Deployment, String> stop) {
+  DiskGuard(Clock clock, LongSupplier freeBytes, Supplier<Fleet> fleet, Answers.Node node) {
     this.clock = clock;
     this.freeBytes = freeBytes;
     this.fleet = fleet;
-    this.stop = stop;
+    this.node = node;
     mostFree = freeBytes.getAsLong();
     lookedAt = clock.steadyMillis();
   }
@@ -85,8 +86,21 @@ final class DiskGuard {
       programs.clear();
       authors.clear();
       all = 0;
+      tookLastRoom = 0;
     }
+    // To stop a program would not hold back the answers that a returning node has missed.
+    if (free >= RESERVE_BYTES
+        && free < ALWAYS_SHORT_BYTES
+        && mostFree >= ALWAYS_SHORT_BYTES
+        && node.hasCaughtUp()) {
+      tookLastRoom += bytes.getAsLong();
+    }
+    // It asks ahead, since the last room can go in a second or two.
+    boolean othersHaveRoom = free < ALWAYS_SHORT_BYTES && node.othersHaveRoom();
     if (!isShort || (run.priority() == Priority.CRITICAL && free >= RESERVE_BYTES)) {
+      return;
+    }
+    if (free < RESERVE_BYTES && tookLastRoom < GUILTY_BYTES && othersHaveRoom) {
       return;
     }
     long more = bytes.getAsLong();
@@ -100,7 +114,7 @@ final class DiskGuard {
                 && own.bytes > allowed / count(one -> one.author().equals(own.author)))
             || (all > AUTHORS * allowed && own.bytes > AUTHORS * allowed / count(_ -> true)))) {
       own.stopAgainAt = clock.steadyMillis() + REPEAT_MILLIS;
-      stop.accept(
+      node.stopEverywhere(
           run,
           "its answers would fill the disk of a tally node, which has %d MiB free; delete programs, give answers a retention, or add room"
               .formatted(free >> 20));

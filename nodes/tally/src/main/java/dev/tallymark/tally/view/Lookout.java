@@ -31,6 +31,8 @@ public final class Lookout {
   public interface Here {
     Health health();
 
+    boolean hasRoom();
+
     /** Replies later, and only if this node has a twin of the shard. */
     void twin(Generation generation, int shard, Consumer<TwinView> reply);
 
@@ -51,7 +53,9 @@ public final class Lookout {
     NODE,
     TWIN,
     MISSED,
-    CONDITIONS
+    CONDITIONS,
+    ASK_ROOM,
+    ROOM
   }
 
   private record Round(long name, View view, List<Consumer<View>> askers) {}
@@ -63,6 +67,7 @@ public final class Lookout {
   private final Catalog catalog;
   private final SiteReports sites;
   private final Here here;
+  private final RoomElsewhere room;
   private @Nullable Round open;
 
   public Lookout(Host host, Catalog catalog, SiteReports sites, Here here) {
@@ -70,6 +75,7 @@ public final class Lookout {
     this.host = host;
     this.catalog = catalog;
     this.here = here;
+    room = new RoomElsewhere(host, () -> tellOthers(message(0, Kind.ASK_ROOM)));
     host.network().listen(Topic.VIEW, this::receive);
   }
 
@@ -94,6 +100,11 @@ public final class Lookout {
             new HashSet<>());
     open = new Round(host.random().nextLong(), view, new ArrayList<>(List.of(done)));
     ask(open.name, TRIES);
+  }
+
+  /** See {@link RoomElsewhere#couldCarryOn}. */
+  public boolean othersHaveRoom() {
+    return room.couldCarryOn(catalog.current().tallies());
   }
 
   /** Tells the other tally nodes that this one has not heard from the shard for a while. */
@@ -182,6 +193,12 @@ public final class Lookout {
               view.nodes().put(from, health);
             });
       }
+      case ASK_ROOM ->
+          send(
+              from,
+              message(0, Kind.ROOM)
+                  .flag(here.health() instanceof Health.Serving && here.hasRoom()));
+      case ROOM -> room.heard(from, in.flag());
       case MISSED -> here.missedBy(from, below(Generation.MOST_SHARDS, in));
       case CONDITIONS -> in.list(TwinCondition::read).forEach(twin -> here.heard(from, twin));
       case TWIN ->
