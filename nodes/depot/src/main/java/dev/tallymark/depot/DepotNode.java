@@ -86,7 +86,12 @@ public final class DepotNode implements Depot {
         host, catalog, () -> false, () -> false, genesis.schemas()::digests, (_, _) -> {});
     StagedRows.dropAll(host.disk());
     var purges =
-        new PurgeReporter(host, catalog, () -> KeptRows.droppedThrough(log), this::isMended, () -> log.start() > 0);
+        new PurgeReporter(
+            host,
+            catalog,
+            () -> KeptRows.droppedThrough(log),
+            this::isMended,
+            () -> log.start() > 0);
     purges.follow(catalog.current());
     catalog.watch(purges::follow);
     catalog.watch(_ -> catalogChanged());

@@ -212,7 +212,11 @@ public final class TallyNode implements Tally {
     replanner = new Replanner(host.clock(), catalog, restarts);
     purges =
         new PurgeReporter(
-            host, catalog, this::purgedThrough, () -> health() instanceof Health.Serving, () -> false);
+            host,
+            catalog,
+            this::purgedThrough,
+            () -> health() instanceof Health.Serving,
+            () -> false);
     purges.follow(catalog.current());
     hosted =
         new HostedGenerations(

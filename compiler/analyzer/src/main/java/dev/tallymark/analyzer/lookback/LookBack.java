@@ -41,8 +41,26 @@ public record LookBack(
     return new LookBack(startPoint, readsFrom, firstRead, OptionalLong.of(millis));
   }
 
+  public LookBack from(StartPoint other) {
+    return new LookBack(other, readsFrom, firstRead, lateReadMillis);
+  }
+
+  /** For a run that is never evaluated, and so reads no reference. */
+  public LookBack stranded() {
+    return new LookBack(
+        startPoint, readsFrom, earliest() < LAST_CLOCK ? Time.FOR_EVER : NEVER_READ);
+  }
+
+  /** Whether a run that is given no fact at all lacks something. */
+  public boolean needsAnything() {
+    return earliest() < LAST_CLOCK || firstRead == NEVER_READ;
+  }
+
   /** No fact has a later clock. */
   public static final long LAST_CLOCK = 1L << 53;
+
+  /** The first read of a stranded run that has no stream by which to tell that it is. */
+  private static final long NEVER_READ = LAST_CLOCK + 1;
 
   /** The least clock that it reads in any stream. Depots need not look at an earlier fact. */
   public long earliest() {

@@ -347,8 +347,7 @@ record NewRuns(
     StartPoint start = reads.startPoint();
     var taken = found.guards().withCount(open.stream().mapToInt(all -> all.rows().size()).sum());
     var marked = new StartPoint(start.start(), start.since(), start.scope().taking(taken));
-    return CompiledProgram.of(
-            sourceOf(version), outcome.plan(), new LookBack(marked, reads.readsFrom()))
+    return CompiledProgram.of(sourceOf(version), outcome.plan(), reads.from(marked))
         .value()
         .map(compiled -> run.with(run.options().withCompiled(compiled)))
         .orElseThrow(() -> barredBy(found, "they do not fit into one plan"));
@@ -517,6 +516,7 @@ record NewRuns(
     }
 
     long since = compiled.lookBack().earliest();
+    boolean isStranded = false;
     if (MissingFacts.ofChange(fleet, program, since).orElse(null) instanceof MissingFacts missing) {
       if (stranding == Stranding.NEVER) {
         throw new Refused(
@@ -529,22 +529,19 @@ record NewRuns(
                         ? howToDoWithout(version, compiled.lookBack().startPoint().start(), since)
                         : wayOut));
       }
-      since = Deployment.STRANDED;
+      isStranded = true;
     } else if (PurgedRead.of(fleet, compiled.lookBack().firstRead()).orElse(null)
         instanceof PurgedRead read) {
       if (stranding == Stranding.NEVER) {
         throw new Refused("%s, which %s%s".formatted(subject, read.describe(), wayOut));
       }
-      since = Deployment.STRANDED;
+      isStranded = true;
     }
-    // A stranded run reads no reference either. The catalog would refuse one that did.
-    LookBack reads = compiled.lookBack();
+    // The catalog would refuse a stranded run that read a reference.
     CompiledProgram stored =
-        since == Deployment.STRANDED
+        isStranded
             ? new CompiledProgram(
-                new LookBack(reads.startPoint(), reads.readsFrom()),
-                compiled.outline(),
-                compiled.plan())
+                compiled.lookBack().stranded(), compiled.outline(), compiled.plan())
             : compiled;
     ProgramOptions options =
         ProgramOptions.DEFAULT
@@ -557,7 +554,7 @@ record NewRuns(
         Deployment.NO_ID,
         program.name(),
         version.source(),
-        since,
+        isStranded ? Deployment.STRANDED : since,
         program.origin(),
         program.quotas(),
         program.author(),

@@ -73,8 +73,7 @@ public record Deployment(
    * suspended. Later tables pass it by, so only a replacement may revive its program.
    */
   public boolean isStranded() {
-    return since == STRANDED
-        && options.lookBack().filter(needed -> needed.earliest() < since).isPresent();
+    return since == STRANDED && options.lookBack().filter(LookBack::needsAnything).isPresent();
   }
 
   /** It reads no reference as of an earlier time. */

@@ -44,7 +44,11 @@ public final class PurgeReporter {
    *     entries
    */
   public PurgeReporter(
-      Host host, Catalog catalog, LongSupplier dropped, BooleanSupplier isMended, BooleanSupplier hasBeenPurged) {
+      Host host,
+      Catalog catalog,
+      LongSupplier dropped,
+      BooleanSupplier isMended,
+      BooleanSupplier hasBeenPurged) {
     this.hasBeenPurged = hasBeenPurged;
     this.isMended = isMended;
     this.host = host;
