@@ -51,6 +51,8 @@ final class Turns implements RaftNodeExecutor {
   /** MicroRaft's timeouts last this many times their length. */
   private long stretch = 1;
 
+  private long timesGivenWay;
+
   // The steady time and MicroRaft's, when the stretch was last set.
   private long stretchedAt;
   private long raftMillisThen = CLOCK_START;
@@ -75,6 +77,14 @@ final class Turns implements RaftNodeExecutor {
     raftMillisThen = raftMillis();
     stretchedAt = host.clock().steadyMillis();
     stretch = Math.clamp(1 + millis / QUICK_VOTE_MILLIS, 1, MAX_STRETCH);
+  }
+
+  /**
+   * Doubles the timeouts that are running, if they are stretched. Their jitter is no wider than a
+   * few syncs, so chance alone would let slow rivals split the vote again and again.
+   */
+  void giveWay() {
+    timesGivenWay++;
   }
 
   boolean isStretched() {
@@ -144,7 +154,7 @@ final class Turns implements RaftNodeExecutor {
     } else {
       var isDurable = new AtomicBoolean();
       whenDurable(() -> isDurable.set(true));
-      waitStretched(jittered, 1, isDurable, task);
+      waitStretched(jittered, 1, isDurable, timesGivenWay, task);
     }
   }
 
@@ -152,15 +162,16 @@ final class Turns implements RaftNodeExecutor {
    * In slices, so that a long timeout ends when the slowness does. None counts until the turn that
    * set it is durable, since its requests have not left before then.
    */
-  private void waitStretched(long millis, long slice, AtomicBoolean isDurable, Runnable task) {
+  private void waitStretched(
+      long millis, long slice, AtomicBoolean isDurable, long givenWay, Runnable task) {
     host.clock()
         .after(
             millis,
             () -> {
               if (!isDurable.get()) {
-                waitStretched(millis, slice, isDurable, task);
-              } else if (slice < stretch) {
-                waitStretched(millis, slice + 1, isDurable, task);
+                waitStretched(millis, slice, isDurable, givenWay, task);
+              } else if (slice < (givenWay == timesGivenWay ? stretch : 2 * stretch - 1)) {
+                waitStretched(millis, slice + 1, isDurable, givenWay, task);
               } else {
                 take(task);
               }

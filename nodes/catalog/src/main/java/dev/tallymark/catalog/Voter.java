@@ -19,6 +19,7 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +42,12 @@ final class Voter implements Transport {
 
   /** Callers give up on a change that takes a few such rounds. */
   private static final long SLOW_VOTE_MILLIS = 3000;
+
+  /** Of two that stand in one term, the lesser gives way in the next. */
+  private static final Comparator<VoteRequest> RANK =
+      Comparator.comparingInt(VoteRequest::getLastLogTerm)
+          .thenComparingLong(VoteRequest::getLastLogIndex)
+          .thenComparing(request -> (String) request.getSender().getId());
 
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
 
@@ -78,6 +85,7 @@ final class Voter implements Transport {
   private Function<Proposal, Optional<Catalog.Outcome>> outcomes = _ -> Optional.empty();
   private boolean hasUsedPermit;
   private long votedAt = Long.MIN_VALUE;
+  private @Nullable VoteRequest candidacy;
   private long movedAt = Long.MIN_VALUE;
 
   /** The newest fleet that is committed and durable here. The copy may have refused it. */
@@ -184,18 +192,35 @@ final class Voter implements Transport {
     } else if (wouldUpsetAnElection(message)) {
       return;
     }
+    if (message instanceof VoteRequest own) {
+      candidacy = own;
+    } else if (message instanceof PreVoteResponse vote && vote.isGranted()) {
+      turns.giveWay();
+    }
     // MicroRaft acknowledges a deposed leader's snapshot to the present leader, even if there is
     // none.
-    if (target != null) {
-      turns.whenDurable(
-          () ->
-              wire.prepare(
-                      (String) target.getId(),
-                      Wire.Kind.RAFT,
-                      RaftForms.subject(message),
-                      out -> RaftForms.write(message, out))
-                  .run());
+    if (target == null) {
+      return;
     }
+    String to = (String) target.getId();
+    Runnable send =
+        () ->
+            wire.prepare(
+                    to,
+                    Wire.Kind.RAFT,
+                    RaftForms.subject(message),
+                    out -> RaftForms.write(message, out))
+                .run();
+    if (isPreVote(message)) {
+      send.run();
+    } else {
+      turns.whenDurable(send);
+    }
+  }
+
+  /** It promises nothing, so it need not wait for a sync, behind which it would grow stale. */
+  private static boolean isPreVote(RaftMessage message) {
+    return message instanceof PreVoteRequest || message instanceof PreVoteResponse;
   }
 
   /**
@@ -203,10 +228,16 @@ final class Voter implements Transport {
    * takes the late answer to an earlier pre-vote for a new one.
    */
   private boolean wouldUpsetAnElection(RaftMessage message) {
-    return (message instanceof PreVoteRequest || message instanceof PreVoteResponse)
+    return isPreVote(message)
         && votedAt
             > host.clock().steadyMillis()
                 - 3 * Math.max(voteTime.millis(), 2 * turns.syncs().usualMillis());
+  }
+
+  private boolean outranksThisCandidate(VoteRequest rival) {
+    return candidacy != null
+        && rival.getTerm() == candidacy.getTerm()
+        && RANK.compare(rival, candidacy) > 0;
   }
 
   @Override
@@ -331,6 +362,9 @@ final class Voter implements Transport {
           RaftMessage message = forms.read(from, in);
           if (wouldUpsetAnElection(message)) {
             return;
+          }
+          if (message instanceof VoteRequest rival && outranksThisCandidate(rival)) {
+            turns.giveWay();
           }
           turns.take(() -> node.handle(message));
           snapshotIfDue(node);

@@ -54,6 +54,19 @@ class SlowVotersTest {
     assertThat(outcomes).containsExactly(Outcome.CHANGED);
   }
 
+  /** The median is 24 s. It is 35 if rivals leave it to chance who stands next. */
+  @Test
+  void votersThatTurnSlowTogetherSeldomSplitTheVoteTwice() {
+    int quick = 0;
+    for (int seed = 0; seed < 60; seed++) {
+      var cluster = new Cluster(seed, 3, 1);
+      cluster.commit(Cluster.add("first"));
+      cluster.voters().forEach(v -> v.disk().setSyncMillis(1200, 2400));
+      quick += takes(cluster, "second", 32_000) ? 1 : 0;
+    }
+    assertThat(quick).isGreaterThan(40);
+  }
+
   private static void sweep(ObjLongConsumer<Cluster> delay) {
     for (long millis : List.of(1, 40, 100, 200, 350, 400, 1000, 3000, 10_000)) {
       for (int seed = 1; seed <= 3; seed++) {
