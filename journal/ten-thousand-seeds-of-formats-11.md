@@ -23,7 +23,7 @@ Any change to the nodes' messages makes every seed play differently, so a seed t
 | 1530057 | nodes differ in a row's `version` | product: a suspended version's row, at a joining node | **open**, a known issue |
 | 20530395, 20530469, 60530136 | still running after 120 s | product: catch-ups take seconds to plan | **open** |
 | 10530206, 67530543, 67530656 | the same | probably the same | **open**, not replayed |
-| 67530517, 67530742, 900530752 | a program is suspended, "since another version of Tallymark planned it" | In the first, every tally disk was lost during a catch-up. Depots keep only a plan's digest, and a catch-up cannot be planned again by itself. The other two are probably alike | **open.** With that one alarm ignored, all three pass to their ends |
+| 67530517, 67530742, 900530752 | a program is suspended, "since another version of Tallymark planned it" | In the first, every tally disk was lost during a catch-up. Depots keep only a plan's digest. A node plans a catch-up again from the program's history, but in 900530752 a site that it reads had been written off, so that was refused. The first has a write-off too. 67530742 is another fault: a plain run in a resharded fleet was planned again with another digest, which was not traced | **open.** With that one alarm ignored, all three pass to their ends |
 | 67530545 | a resharding does not move three runs | After a write-off and old tally disks they went on from times that no depot had closed yet, in the midst of changes of priority | **open.** It is not known whether a further close ends it |
 | 900530364 | an edit never succeeds | product: [a restarted node waited for the close of a lost site](bugs/a-restarted-node-waited-for-a-lost-sites-close.md) | fixed, replayed |
 | 7530660, 7530944, 8530074, 8530116, 8530697, 8530803 | a version gives a row of another's time | true rows that caught up, and that nobody had waited on | [some forms were fixed, and some are left](bugs/rows-caught-up-that-nobody-waited-on.md). Not replayed |
@@ -38,3 +38,15 @@ What told the two apart was a count of each line's bytes by topic and direction.
 
 - Seed 362 crashed the planner. [A read at a tick](bugs/a-read-at-a-tick-was-refused.md) was given a wait for a depot that only its braces name, if the count's result was unused. Such a rule is refused again, as `tick-without-need`.
 - Seeds 10540280 and 20540074 failed at 54f24e5c2, and are open. In the first, a program with another build's plan reads only a written-off site, and the simulator never removes it.
+
+## Seeds with the stricter judges
+
+About 550 new seeds ran beside the last fixes, on five busy cores. None failed by one of the [stricter judges](the-long-checks-of-formats-11.md#what-they-said-of-the-changed-checkers). The seeds marked * had `-Dtallymark.replacing=100`. Those that were picked for their long values were about 60.
+
+| seed | the alarm | the cause | what became of it |
+| --- | --- | --- | --- |
+| 50610258 | a delivered row is missing at a node | product: [rows past a suspension stayed at some nodes](bugs/rows-past-a-suspension-stayed-at-some-nodes.md) | **open**, a known issue |
+| 950000010 | a tally node is never whole again | product: after a write-off, a reader moved to a newer arrangement that had none of the lost site's log. At each start its twin then took the run for one that was changed while the site was silent, suspended it, and copied its partner | fixed: a twin asks that once for each write-off |
+| 8620054* | a needless wait | Probably the known wait for the other streams just after a change: the row shows the change's own time | **open** |
+| 50610174 | a needless wait | A preview of held rows put 1 MB of tokens on a line of 256 kbit/s, and the site changed its owner. The judge began before that had crossed. It fails with no cap on the lines' time too | **open** |
+| 1620053* | a program is suspended for its work | A changed program took 4,000 million steps | **open**, not traced |
