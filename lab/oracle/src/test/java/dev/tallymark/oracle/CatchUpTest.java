@@ -102,6 +102,56 @@ class CatchUpTest {
     assertThat(catchUp(missing("t", 12).replace("new", "mid"))).containsOnly("p 80");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"max", "top(1)"})
+  void anAlertThatCountsFromAnotherFactMayShowWhatAnAggregatePicks(String fold) {
+    scan("p", 71, "booked", 0);
+    scan("p", 73, "new", 0);
+    scan("p", 90, "mid", 0);
+    String rules =
+        """
+        .decl o(p: symbol, s: symbol) .output o
+        o(p, s) :- scan{parcel: p, at: b, status: "booked"},
+          _ = %s y : { scan{parcel: p, at: v, due: y, status: s}, b <= v, v <= b + 1 },
+          scan{parcel: p, at: t, status: "%s"}, %s
+        """;
+    stop(rules.formatted(fold, "mid", UNMET.formatted("t + 20")));
+    assertThat(catchUp(rules.formatted(fold, "new", UNMET.formatted("t + 20"))))
+        .containsOnly("p booked");
+  }
+
+  @Test
+  @KnownBug("p 1")
+  void orTheAggregateItself() {
+    scan("p", 71, "booked", 0);
+    scan("p", 73, "new", 0);
+    scan("p", 90, "mid", 0);
+    String rules =
+        """
+        .decl o(p: symbol, n: number) .output o
+        o(p, n) :- scan{parcel: p, at: b, status: "booked"},
+          n = count : { scan{parcel: p, at: v}, b <= v, v <= b + 1 },
+          scan{parcel: p, at: t, status: "%s"}, %s
+        """;
+    stop(rules.formatted("mid", UNMET.formatted("t + 20")));
+    assertThat(catchUp(rules.formatted("new", UNMET.formatted("t + 20")))).containsOnly("p 1");
+  }
+
+  @Test
+  void butNotIfTheEditMovesTheWindowOfThatAggregate() {
+    scan("p", 10, "booked", 1);
+    scan("p", 20, "new", 2);
+    String rules =
+        """
+        .decl o(p: symbol, y: number) .output o
+        o(p, x) :- scan{parcel: p, at: b, status: "%s"},
+          x = top(1) y : { scan{parcel: p, at: v, due: y}, b <= v, v <= b + 1 }.
+        """;
+    schema = SCHEMA.replace("due: time", "due: number");
+    stop(rules.formatted("booked"));
+    assertThat(catchUp(rules.formatted("new"))).isEmpty();
+  }
+
   /** The row has no key, since a parcel may be picked up twice. So only the open one may come. */
   @ParameterizedTest
   @ValueSource(

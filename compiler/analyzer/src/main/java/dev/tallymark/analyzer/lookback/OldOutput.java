@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The tests of one output against one earlier version. */
 final class OldOutput {
@@ -99,9 +100,7 @@ final class OldOutput {
       return Math.max(times.requestedStart(), firstFact() - 1);
     }
     // A total with no key would come a second time, with another value.
-    return isEdited()
-            && shownNames.stream().noneMatch(this::isLabelOfTicks)
-            && shownAggregates.stream().noneMatch(this::nextShowsAnAggregate)
+    return isEdited() && shownNames.stream().noneMatch(this::isLabelOfTicks) && !bothShowATotal()
         ? times.requestedStart()
         : Time.FOR_EVER;
   }
@@ -160,10 +159,16 @@ final class OldOutput {
     return ready(waits.unfinished(columns));
   }
 
-  private boolean nextShowsAnAggregate(int column) {
-    return next.waysOf(output)
-        .map(own -> new OpenWaits(next, own).showsAnAggregate(column))
-        .orElse(true);
+  /** Then a row that the old version had finished with could come again with another value. */
+  private boolean bothShowATotal() {
+    OpenWaits own = next.waysOf(output).map(all -> new OpenWaits(next, all)).orElse(null);
+    if (shownAggregates.stream().anyMatch(column -> own == null || own.showsAnAggregate(column))) {
+      return true;
+    }
+    return Stream.concat(shownAggregates.stream(), shownNames.stream())
+            .filter(waits::showsAnAggregateOrItsPick)
+            .anyMatch(column -> own == null || own.showsAnAggregateOrItsPick(column))
+        && (own == null || !own.picksAs(waits, version.shared()));
   }
 
   List<Rule> openRows() {
@@ -327,7 +332,7 @@ final class OldOutput {
 
   /** After an edit, the rows of each fact whose clock the old rules show and join with no bound. */
   private List<Rule> onFactsAwaitedForEver() {
-    if (!isEdited() || shownAggregates.stream().anyMatch(this::nextShowsAnAggregate)) {
+    if (!isEdited() || bothShowATotal()) {
       return List.of();
     }
     var tests = new HashMap<String, List<List<Literal>>>();

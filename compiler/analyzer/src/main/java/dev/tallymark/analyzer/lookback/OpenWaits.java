@@ -11,6 +11,8 @@ import dev.tallymark.analyzer.rewrite.Points;
 import dev.tallymark.language.core.Functor;
 import dev.tallymark.language.core.Literal;
 import dev.tallymark.language.core.Relation;
+import dev.tallymark.language.core.Rule;
+import dev.tallymark.language.core.Span;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.core.Term.Variable;
 import dev.tallymark.language.core.Type;
@@ -220,16 +222,17 @@ final class OpenWaits {
             });
   }
 
-  /**
-   * Whether the column shows a count or the like, which more facts could have changed. So it does
-   * if it shows a value of the rows that a {@code top} or a {@code max} picks.
-   */
+  /** Whether the column shows a count or the like, which more facts could have changed. */
   boolean showsAnAggregate(int column) {
+    return ways.stream().anyMatch(way -> !hasAValue(way, column, withoutPoints(way), Set.of()));
+  }
+
+  /** The same, or a value of the rows that a {@code top} or a {@code max} picks. */
+  boolean showsAnAggregateOrItsPick(int column) {
     return ways.stream()
         .anyMatch(
             way -> {
-              var others = new ArrayList<>(way.body());
-              others.removeIf(one -> one instanceof Literal.Point && !old.needs().timeless(one));
+              List<Literal> others = withoutPoints(way);
               Set<Variable> plain = Variables.bound(others, Set.of());
               var group = new LinkedHashSet<Variable>();
               for (Literal one : way.body()) {
@@ -239,9 +242,55 @@ final class OpenWaits {
                   fold.outer().stream().filter(plain::contains).forEach(group::add);
                 }
               }
-              return !Variables.bound(others, group)
-                  .containsAll(Variables.of(way.row().get(column)));
+              return !hasAValue(way, column, others, group);
             });
+  }
+
+  /**
+   * Whether both have the same aggregates, over the same windows, and so pick the same rows.
+   *
+   * @param shared the derived relations that are the same in both
+   */
+  boolean picksAs(OpenWaits other, Set<String> shared) {
+    Set<Rule> contests = contests();
+    return contests.equals(other.contests())
+        && contests.stream()
+            .flatMap(contest -> Literals.atoms(contest.body()).stream())
+            .allMatch(atom -> old.streamOf(atom).isPresent() || shared.contains(atom.relation()));
+  }
+
+  /** Each aggregate with the atoms that give its times. */
+  private Set<Rule> contests() {
+    var contests = new LinkedHashSet<Rule>();
+    for (Way way : ways) {
+      for (Literal one : way.body()) {
+        if (one instanceof Literal.Aggregate fold) {
+          List<Variable> times =
+              fold.outer().stream().filter(it -> it.type() == Type.TIME).toList();
+          List<Literal> body =
+              way.body().stream()
+                  .filter(
+                      it ->
+                          it.equals(fold)
+                              || !(it instanceof Literal.Point)
+                                  && !Collections.disjoint(Variables.of(it), times))
+                  .toList();
+          var head = new Literal.Atom("contest", List.of(fold.result()), Span.NOWHERE);
+          contests.add(RuleTexts.plain(new Rule(head, body, Span.NOWHERE)));
+        }
+      }
+    }
+    return contests;
+  }
+
+  private List<Literal> withoutPoints(Way way) {
+    var others = new ArrayList<>(way.body());
+    others.removeIf(one -> one instanceof Literal.Point && !old.needs().timeless(one));
+    return others;
+  }
+
+  private static boolean hasAValue(Way way, int column, List<Literal> body, Set<Variable> given) {
+    return Variables.bound(body, given).containsAll(Variables.of(way.row().get(column)));
   }
 
   /** The atoms among whose rows the aggregate picks. */
