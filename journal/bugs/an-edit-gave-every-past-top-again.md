@@ -12,6 +12,8 @@
 
 **The first fix lost an alert.** An alert that showed such a column, and that an edit made count from another fact, had been given only by that going back. Our first guess at the cause, the rules for other facts, was wrong. An independent, model-written test of the fix showed that within minutes. `anAlertThatCountsFromAnotherFactMayShowWhatAnAggregatePicks` has it.
 
+**Open.** The same alert is lost if it shows the aggregate itself, and was before. To go back to the start there too would make each edit of such a report read all history. `CatchUpTest.orTheAggregateItself` is expected to fail.
+
 **Test.** `CatchUpTest.anEditGivesNoFinishedPickupWhatAnAggregatePicksAgain`. Four of its five forms fail without the fix, and the fifth is the plain `max`.
 
 **Cost.** After a wider filter, such a report no longer gives rows for pickups that had none, as was already so for `max` and `sum`.
