@@ -9,6 +9,8 @@
 
 **When a damaged store may go.** It can be the last copy of the office's log, so the node must serve, have a log, and have finished its search there. That is when the runbook lets the operator delete it. It stays while no purge is under way.
 
+**A regression.** We first deleted it only once the node's own purge had reached the fleet's step. An independent, model-written attack showed that this never happens beside a reader that looks back further than the retention, so every report stood still. It now goes as soon as the node could otherwise report more than the fleet has done.
+
 ## What is still open
 A join that an earlier build took, or that ran before the program which shows what its column holds, keeps her. The report stands still and names it, so nothing untrue is said.
 

@@ -140,6 +140,26 @@ class PurgeReportTest {
     assertThat(fleet.nodes.member("office-a").disk().hasDamagedStores()).isTrue();
   }
 
+  @Test
+  void itGoesTooWhereAReaderLooksBackFurtherThanTheRetention() {
+    String rules =
+        ".decl o(k: symbol) .output o o(k) :- booked{customer: c, at: t}, account{customer: c, tier: k} @ t - 30s.";
+    fleet.change("account", false, "ann", Reference.BEGINNING, "gold", 1L);
+    deploy("tiers", rules);
+    closeAll(100_000);
+    watch();
+    damage(fleet.nodes.tally("t0"));
+    watch();
+
+    fleet.change("person", true, "another", 110_000L, "", "");
+    fleet.send("booked", "p", "d000", 180_000L, "ann");
+    closeAll(200_000);
+    watch();
+
+    assertThat(fleet.nodes.tally("t0").disk().hasDamagedStores()).isFalse();
+    assertThat(fleet.reportedPurge()).isGreaterThan(110_000).isLessThan(fleet.purgedThrough());
+  }
+
   private static void damage(Machine<?> node) {
     node.disk().keepAsDamaged(_ -> false);
     node.wipe();

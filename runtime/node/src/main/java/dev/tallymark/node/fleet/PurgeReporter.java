@@ -84,9 +84,7 @@ public final class PurgeReporter {
     long now = Math.min(dropped.getAsLong(), retention.purgedThrough());
     if (retention.hasEndedRows() && host.disk().keepsDamagedStores()) {
       // No row can be taken out of one. It may be a last copy until the node is whole again.
-      if (now == retention.purgedThrough()
-          && !PurgeReports.awaited(fleet).isEmpty()
-          && isMended.getAsBoolean()) {
+      if (now > done && !PurgeReports.awaited(fleet).isEmpty() && isMended.getAsBoolean()) {
         host.disk().eraseDamagedStores();
       }
       now = Time.NEVER;
