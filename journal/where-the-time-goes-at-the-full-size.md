@@ -279,6 +279,11 @@ While it was calm, the tally nodes used 10 cores, and the depots 21. No punctual
   The emptied one was a full copy after 131 s, served after 163, and said `whole` after 165, with 298 behind.
 - Memory peaked at 84%.
 
+## The seventh question for more machines
+
+Since the sixth run, old repeats no longer go through each node's first thread, and `whole` goes by fresh reports. Some hundred other fixes came with them. A small fleet has shown the cure, but it had not shown the fault at its size either.
+**Do two returning tally nodes still put every subscriber a minute behind at the peak, and are the answers at the full size still right?** The fleet is the sixth run's.
+
 ## What stands in the way
 
 | target | obstacle | the measurement |
