@@ -8,7 +8,7 @@
 
 **The same mistake elsewhere.** The witnesses of a `min` or `max` come from such a join too. A row that showed only the status of the lightest scan had the same bug, and so had `bottom`.
 
-**Fix.** `OpenWaits.showsAnAggregateOrItsPick` leaves out the atoms among whose rows an aggregate picks, and keeps only their group. A column that then has no value is the aggregate's, and such a row does not go back to the start, unless both versions have the same aggregates over the same windows.
+**Fix.** `OpenWaits.showsAnAggregateOrItsPick` leaves out the atoms among whose rows an aggregate picks, and keeps only their group. A column that then has no value is the aggregate's, and such a row does not go back to the start, unless both versions have the same aggregates over the same windows, and show their picks in the same way.
 
 **The first fix lost an alert.** An alert that showed such a column, and that an edit made count from another fact, had been given only by that going back. Our first guess at the cause, the rules for other facts, was wrong. An independent, model-written test of the fix showed that within minutes. `anAlertThatCountsFromAnotherFactMayShowWhatAnAggregatePicks` has it.
 

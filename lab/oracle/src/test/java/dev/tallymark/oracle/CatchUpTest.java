@@ -40,6 +40,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each rule of a catch-up, on a few facts. Times are small numbers, and the change is at 100. */
@@ -137,19 +138,20 @@ class CatchUpTest {
     assertThat(catchUp(rules.formatted("new", UNMET.formatted("t + 20")))).containsOnly("p 1");
   }
 
-  @Test
-  void butNotIfTheEditMovesTheWindowOfThatAggregate() {
+  @ParameterizedTest
+  @CsvSource({"new, n", "booked, n * 2", "booked, strlen(s)"})
+  void butNotIfTheEditMovesItsWindowOrShowsItOtherwise(String status, String shown) {
     scan("p", 10, "booked", 1);
     scan("p", 20, "new", 2);
     String rules =
         """
         .decl o(p: symbol, y: number) .output o
-        o(p, x) :- scan{parcel: p, at: b, status: "%s"},
-          x = top(1) y : { scan{parcel: p, at: v, due: y}, b <= v, v <= b + 1 }.
+        o(p, x) :- scan{parcel: p, at: b, status: "%s"}, x = %s,
+          n = top(1) y : { scan{parcel: p, at: v, due: y, status: s}, b <= v, v <= b + 1 }.
         """;
     schema = SCHEMA.replace("due: time", "due: number");
-    stop(rules.formatted("booked"));
-    assertThat(catchUp(rules.formatted("new"))).isEmpty();
+    stop(rules.formatted("booked", "n"));
+    assertThat(catchUp(rules.formatted(status, shown))).isEmpty();
   }
 
   /** The row has no key, since a parcel may be picked up twice. So only the open one may come. */

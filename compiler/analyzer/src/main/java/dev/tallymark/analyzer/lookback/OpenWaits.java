@@ -259,28 +259,33 @@ final class OpenWaits {
             .allMatch(atom -> old.streamOf(atom).isPresent() || shared.contains(atom.relation()));
   }
 
-  /** Each aggregate with the atoms that give its times. */
+  /** Each aggregate with all that gives its times, or makes columns of what it picks. */
   private Set<Rule> contests() {
     var contests = new LinkedHashSet<Rule>();
     for (Way way : ways) {
+      List<Term> shown =
+          IntStream.range(0, way.row().size())
+              .filter(this::showsAnAggregateOrItsPick)
+              .mapToObj(way.row()::get)
+              .toList();
       for (Literal one : way.body()) {
         if (one instanceof Literal.Aggregate fold) {
-          List<Variable> times =
-              fold.outer().stream().filter(it -> it.type() == Type.TIME).toList();
-          List<Literal> body =
-              way.body().stream()
-                  .filter(
-                      it ->
-                          it.equals(fold)
-                              || !(it instanceof Literal.Point)
-                                  && !Collections.disjoint(Variables.of(it), times))
-                  .toList();
-          var head = new Literal.Atom("contest", List.of(fold.result()), Span.NOWHERE);
+          var used = new LinkedHashSet<>(Variables.ofTerms(shown));
+          fold.outer().stream().filter(it -> it.type() == Type.TIME).forEach(used::add);
+          var body = new ArrayList<>(withoutPoints(way));
+          body.removeIf(it -> !isAnEquation(it) && Collections.disjoint(Variables.of(it), used));
+          body.addAll(winnersOf(fold, way));
+          body.add(fold);
+          var head = new Literal.Atom("contest", shown, Span.NOWHERE);
           contests.add(RuleTexts.plain(new Rule(head, body, Span.NOWHERE)));
         }
       }
     }
     return contests;
+  }
+
+  private static boolean isAnEquation(Literal literal) {
+    return literal instanceof Literal.Comparison test && test.operator() == Literal.Operator.EQUAL;
   }
 
   private List<Literal> withoutPoints(Way way) {
@@ -301,7 +306,7 @@ final class OpenWaits {
     var values = new LinkedHashSet<>(Set.of(fold.result()));
     for (Literal one : way.body()) {
       if (one instanceof Literal.Comparison test
-          && (fold.fold().isCutoff() || test.operator() == Literal.Operator.EQUAL)
+          && (fold.fold().isCutoff() || isAnEquation(test))
           && Variables.of(test).contains(fold.result())) {
         values.addAll(Variables.of(test));
       }
