@@ -258,7 +258,7 @@ final class Cluster {
   long mayLackFactsThrough(long origin, Fleet fleet) {
     return depots.values().stream()
         .filter(depot -> isWrittenOff(depot.name()))
-        .mapToLong(depot -> lastPossibleClose(depot, origin, fleet))
+        .mapToLong(depot -> lastLostClock(depot, origin, fleet))
         .reduce(mayHaveExpiredThrough(), Math::max);
   }
 
