@@ -23,7 +23,7 @@ Any change to the nodes' messages makes every seed play differently, so a seed t
 | 1530057 | nodes differ in a row's `version` | product: a suspended version's row, at a joining node | **open**, a known issue |
 | 20530395, 20530469, 60530136 | still running after 120 s | product: catch-ups take seconds to plan | **open** |
 | 10530206, 67530543, 67530656 | the same | probably the same | **open**, not replayed |
-| 67530517, 67530742, 900530752 | a program is suspended, "since another version of Tallymark planned it" | In the first, every tally disk was lost during a catch-up. Depots keep only a plan's digest. A node plans a catch-up again from the program's history, but in 900530752 a site that it reads had been written off, so that was refused. The first has a write-off too. 67530742 is another fault: a plain run in a resharded fleet was planned again with another digest, which was not traced | **open.** With that one alarm ignored, all three pass to their ends |
+| 67530517, 67530742, 900530752 | a program is suspended, "since another version of Tallymark planned it" | In the first, every tally disk was lost during a catch-up. Depots keep only a plan's digest. A node plans a catch-up again from the program's history, but in 900530752 a site that it reads had been written off, so that was refused. The first has a write-off too. 67530742 is another fault: a plain run in a resharded fleet was planned again with another digest, which was not traced | [The reason is true now](bugs/a-lost-plan-was-blamed-on-another-build.md). 67530742 is **open.** With that one alarm ignored, all three pass to their ends |
 | 67530545 | a resharding does not move three runs | After a write-off and old tally disks they went on from times that no depot had closed yet, in the midst of changes of priority | **open.** It is not known whether a further close ends it |
 | 900530364 | an edit never succeeds | product: [a restarted node waited for the close of a lost site](bugs/a-restarted-node-waited-for-a-lost-sites-close.md) | fixed, replayed |
 | 7530660, 7530944, 8530074, 8530116, 8530697, 8530803 | a version gives a row of another's time | true rows that caught up, and that nobody had waited on | [some forms were fixed, and some are left](bugs/rows-caught-up-that-nobody-waited-on.md). Not replayed |

@@ -118,8 +118,9 @@ final class Judge {
       hasMissedASite = true;
       return;
     }
-    if (reason.startsWith(Planned.Unusable.OTHER_VERSION)
-        && hasForeignPlan
+    boolean isLost = reason.startsWith(Planned.Unusable.LOST);
+    if ((isLost || reason.startsWith(Planned.Unusable.OTHER_VERSION))
+        && (hasForeignPlan || (isLost && catchesUpOnALostSite()))
         && cluster.copies().mayHaveLostPlans()
         && idleSince.isEmpty()) {
       return;
@@ -137,6 +138,13 @@ final class Judge {
         .flatMap(Fleet::restartable)
         .filter(run -> run.origin() == program.origin())
         .anyMatch(run -> cluster.missedSites().mayHaveMissed(run, depot));
+  }
+
+  private boolean catchesUpOnALostSite() {
+    return cluster.fleets().values().stream()
+        .flatMap(Fleet::restartable)
+        .filter(run -> run.origin() == program.origin() && run.isCatchUp())
+        .anyMatch(run -> cluster.readsWrittenOffFacts(run.origin(), run.since()));
   }
 
   boolean hasMissedASite() {

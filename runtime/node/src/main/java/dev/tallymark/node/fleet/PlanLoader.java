@@ -66,7 +66,9 @@ final class PlanLoader {
   private Planned plannedAgain(Optional<Plan> untrusted) {
     OptionalInt shardStages = shardStages(untrusted);
     if (!canPlanFrom(program.startPoint())) {
-      return unusable(Planned.Unusable.OTHER_VERSION, Optional.empty(), shardStages);
+      boolean isLost = program.isCatchUp() && program.planBytes() == Long.BYTES;
+      String reason = isLost ? Planned.Unusable.LOST : Planned.Unusable.OTHER_VERSION;
+      return unusable(reason, Optional.empty(), shardStages);
     }
     Result<CompiledProgram> again = compile(program.startPoint());
     if (again.value().isEmpty()) {

@@ -48,6 +48,8 @@ public record Planned(
       OptionalInt shardStages) {
     public static final String OTHER_VERSION =
         "another version of Tallymark planned it, so it must start again";
+    public static final String LOST =
+        "the plan of its catch-up was lost with every tally disk. Unless it goes on by itself, facts that it needs are gone: add it again with a `since`";
     static final String REFUSED = "this version of Tallymark refuses it";
 
     /** A run of the same version could give a second total for a key that has had a short one. */
