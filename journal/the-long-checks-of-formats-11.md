@@ -72,7 +72,7 @@ Most were as strict as before. These were not. A model that had written none of 
 | --- | --- | --- | --- |
 | the simulator's `Lines` | A deadline that grew with the product's own large messages, with no cap | A line earns at most the time for two copies of the workload's long values for each program | The same in the nine seeds of ten that have no long values. The others have more time, since one row takes 1.3 s on the thinnest line |
 | the simulator's `Comparison` | Differing versions for some rows that waited for every depot. It took their need from the answer | Versions differ only if the later one gives the row from facts of its own time while some depot never closes. The oracle and a single engine say that, and no field of the answer does | The guarantee's own words. It then demanded one version for streamed rows too, which [no fleet can give](bugs/m15-an-answer-changed-its-version.md#why-nodes-may-still-differ-for-a-streamed-row) |
-| the simulator's `Judge` and `Expiries` | Any suspension of a changed program by a write-off | The run began before the write-off, reads that site's times, and had not saved the site's log as far as it reached at the change (`MissedSites`). `Expiries` excuses only that suspension | The product then went on without those facts. Every other suspension fails as it did |
+| the simulator's `Judge` and `Expiries` | Any suspension of a changed program by a write-off | The run began before the write-off, reads that site's times, and had not saved the site's log as far as it reached at the change (`MissedSites`). `Expiries` excuses only that suspension, also at the successor that a resharding gives such a run. We had missed that at first, and seed 17000003 raised a false alarm | The product then went on without those facts. Every other suspension fails as it did |
 | the simulator's `NewVersions` | Any refusal that named a site which is written off | By the oracle, the old or the new text may still wait on a fact of that site's times | That refusal then said "expired", which passed under any retention |
 | the simulator's `Priorities` | A run that stayed in its lane by the product's record of what had expired | Also, by the oracle, it may need facts that the retention and the simulator's record of closes let go | It then allowed none to stay, which the manual does |
 | `ChangeChecker` | A refusal for any open wait on an expired fact. The product's planner picked the excuse | The oracle's causes of 1ba85ae45, and the remedy must succeed too. So the planner can only make it fail | Stricter. Its leave for a wide catch-up is as it was |

@@ -66,7 +66,17 @@ final class MissedSites {
     }
   }
 
+  /** A resharding moves a suspended run as it is: its successor begins with that suspension. */
   boolean mayHaveMissed(Deployment run, String depot) {
+    return beganWithout(run, depot)
+        || (run.options().suspension().flatMap(MissedSites::namedIn).equals(Optional.of(depot))
+            && cluster.fleets().headMap(run.id()).values().stream()
+                .flatMap(Fleet::restartable)
+                .filter(old -> old.origin() == run.origin() && old.tenure().equals(run.tenure()))
+                .anyMatch(old -> beganWithout(old, depot)));
+  }
+
+  private boolean beganWithout(Deployment run, String depot) {
     var both = new RunAndSite(run.id(), depot);
     return cluster.isWrittenOff(depot)
         && cluster.readsWrittenOffFacts(run.origin(), run.since())
