@@ -25,4 +25,6 @@
 | A write-off suspended programs that read only other depots, if they had been changed while the site was silent | [The fix for such changes](a-change-before-a-write-off-dropped-the-sites-facts.md) never asked which depots a program reads | `DepotsRead` asks what questions ask, for every version and its tables. If it cannot tell, the program is suspended |
 | The write-off of a depot whose nodes had never started barred every reader of all history | "All facts" reaches "no close", since both are the least time | A site has lost nothing if the catalog has no log of it, and cannot have forgotten one |
 
-**Tests.** `ChangesBesideALostSiteTest`, each case with a mutant.
+**Still open.** The same test found that a state which the write-off has suspended refuses every replacement, and each refusal named a later start that was refused in turn. A new version must also give the difference that the suspended one owes (`StateStart.overdue`), and that reads the lost facts from any start. The refusal now says so. To leave that difference out under `--no-handover` would need each log to stop waiting for it, and was not built.
+
+**Tests.** `ChangesBesideALostSiteTest`, each fix with a mutant.

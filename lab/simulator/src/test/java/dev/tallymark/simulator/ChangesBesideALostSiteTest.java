@@ -8,6 +8,7 @@ import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /** d001 burns down. A change must not drop what a program had of it, and must stop no other. */
@@ -102,6 +103,44 @@ class ChangesBesideALostSiteTest {
 
     assertThat(ann.replace(program, seen.formatted(", status: \"arrive\"")))
         .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
+  void aStateThatWasEditedMeanwhileIsToldOfNoStartThatWouldBeRefusedToo() {
+    assertThat(replaceAStateThatTheWriteOffSuspended())
+        .isInstanceOfSatisfying(
+            ReplaceOutcome.CannotStart.class,
+            refusal ->
+                assertThat(refusal.reasons().get("p"))
+                    .contains("delete it")
+                    .doesNotContain("Give the change a later time"));
+  }
+
+  @Test
+  @KnownBug("a replacement beyond the lost facts")
+  void whichShouldNotHaveToBeDeleted() {
+    assertThat(replaceAStateThatTheWriteOffSuspended())
+        .as("a replacement beyond the lost facts")
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  private ReplaceOutcome replaceAStateThatTheWriteOffSuspended() {
+    String cases =
+        """
+        .state o(parcel: symbol, since: time) .output o
+        +o(p, t) @ t :- scan{parcel: p, at: t}.
+        -o(p, t) @ t + 10h :- scan{parcel: p, at: t}.
+        """;
+    String next = cases.replace("t}.", "t, route: r}, r != \"test\".");
+    Deployment program = ann.deploy("p", cases);
+    fleet.scan("case", "d001", 30 * HOUR, "arrive");
+    fleet.close(34 * HOUR, "d001");
+    closeTheOthers(34 * HOUR);
+    burn();
+    assertThat(ann.replace(program, next)).isInstanceOf(ReplaceOutcome.Done.class);
+    writeOff();
+    closeTheOthers(44 * HOUR);
+    return ann.replaceWithoutHandover(program, next, OptionalLong.of(60 * HOUR));
   }
 
   /** It means the same, but no arrangement has the column that it adds. */

@@ -526,7 +526,7 @@ record NewRuns(
                     timeText(since),
                     missing.describe(),
                     wayOut.isEmpty()
-                        ? howToDoWithout(version, compiled.lookBack().startPoint().start(), since)
+                        ? howToDoWithout(version, compiled.lookBack().startPoint(), since)
                         : wayOut));
       }
       isStranded = true;
@@ -563,7 +563,11 @@ record NewRuns(
   }
 
   /** The step doubles, since the look-back of a fixed window moves only at that window's end. */
-  private String howToDoWithout(ProgramVersion version, long start, long since) {
+  private String howToDoWithout(ProgramVersion version, StartPoint point, long since) {
+    if (point.scope().states().overdue().isPresent()) {
+      return ". No later time helps while its state owes the rows of its last change. If it is suspended, delete it, and deploy it again with a `since`";
+    }
+    long start = point.start();
     long lacking = readsAll(since) || start == Time.NEVER ? 0 : firstKept() - since;
     for (long step = lacking; 0 < step && step < FURTHEST_LATER_MILLIS; step *= 2) {
       if (analyses.firstFactOfChange(version, start + step) >= firstKept()) {
