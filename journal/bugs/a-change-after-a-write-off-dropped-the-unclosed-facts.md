@@ -14,7 +14,9 @@
 | The close plus the allowance | A manual clock or a lagging source has no such bound |
 | The same bound for new programs | They never had those facts, and each answer that needs them is labeled |
 
-**Cost.** About 6 bytes for each data message. A fact that is dated far ahead bars changes until their look-back has passed it, even for programs that never read it. A write-off of an earlier build keeps its old bound.
+**A regression.** An independent, model-written attack showed that one fact with a wrong year barred every change until that year, even in a stream that no program read. The message now names each stream that has facts above its close (`NewestFacts`), and a twin counts only those that its lane reads. In a stream that is read, such a fact still bars all programs, which is a known issue. The catalog would need a bound for each stream, and each check of a new run its streams.
+
+**Cost.** About 7 bytes for each data message, and as many for each stream that it names. A write-off of an earlier build keeps its old bound.
 
 **A checker changed.** The simulator's judge took a refusal for right only if the run reached a close of the site. It now also counts the newest fact that its own scanner had sent there, for programs from before the write-off.
 

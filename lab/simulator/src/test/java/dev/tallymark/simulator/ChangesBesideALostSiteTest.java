@@ -47,6 +47,33 @@ class ChangesBesideALostSiteTest {
   }
 
   @Test
+  void aMisdatedFactOfAStreamThatNobodyReadsBarsNoEdit() {
+    assertThat(editLongAfter(() -> fleet.pack("item", "box", "d001", 80_000 * HOUR)))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
+  @KnownBug("an edit beyond the other facts")
+  void norDoesOneOfAStreamThatOnlyAnotherProgramReads() {
+    ann.deploy("other", ".decl o(item: symbol) .output o o(i) :- packed{item: i}.");
+
+    assertThat(editLongAfter(() -> fleet.pack("item", "box", "d001", 80_000 * HOUR)))
+        .as("an edit beyond the other facts")
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  private ReplaceOutcome editLongAfter(Runnable fact) {
+    Deployment program = ann.deploy("p", ANYWHERE);
+    fact.run();
+    fleet.scan("unclosed", "d001", 30 * HOUR, "arrive");
+    closeTheOthers(34 * HOUR);
+    burn();
+    writeOff();
+    closeTheOthers(72 * HOUR);
+    return ann.replace(program, edited(ANYWHERE));
+  }
+
+  @Test
   void anEditWhileASiteIsSilentThatHadNeverClosed() {
     Deployment program = ann.deploy("p", ANYWHERE);
     fleet.scan("unclosed", "d001", 30 * HOUR, "arrive");

@@ -3,7 +3,6 @@ package dev.tallymark.depot;
 import dev.tallymark.node.fleet.JoinQuorum;
 import dev.tallymark.node.fleet.LogPoint;
 import dev.tallymark.seal.Mark;
-import dev.tallymark.seal.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -53,9 +52,9 @@ public interface CommittedLog {
   /** How many entries are committed. Only while it leads, as with the reads below. */
   long length();
 
-  /** No fact in it has a later clock. Only the feeds ask. */
-  default long newestClock() {
-    return Time.NEVER;
+  /** By stream. No fact in it has a later clock. Only the feeds ask. */
+  default List<Long> newestClocks() {
+    return List.of();
   }
 
   /** The entries before this one have expired. It moves only with a commit. */

@@ -22,6 +22,7 @@ import dev.tallymark.node.fleet.Site;
 import dev.tallymark.node.link.Amendment;
 import dev.tallymark.node.link.Link;
 import dev.tallymark.node.link.LostLog;
+import dev.tallymark.node.link.NewestFacts;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.Outlink;
 import dev.tallymark.node.link.ProgramSet;
@@ -121,6 +122,7 @@ final class Feed {
 
   private int nextLink = -1;
   private LogPoint logEnd = LogPoint.START;
+  private NewestFacts newestFacts = new NewestFacts();
 
   /** Whether a flow has run out of time, with more to send, since the last turn began. */
   private boolean flowsAreBusy;
@@ -364,11 +366,14 @@ final class Feed {
 
   private byte[] encodedLogEnd() {
     if (logEnd.position() != log.length()) {
-      logEnd = new LogPoint(log.length(), log.prefix(log.length()).digest());
+      CommittedLog.Prefix all = log.prefix(log.length());
+      logEnd = new LogPoint(log.length(), all.digest());
+      newestFacts = NewestFacts.of(log.newestClocks(), all.marks());
     }
     var out = new Out();
     logEnd.write(out);
-    return out.signed(log.newestClock()).toBytes();
+    newestFacts.write(out);
+    return out.toBytes();
   }
 
   private boolean isOfThisLog(LogPoint point) {

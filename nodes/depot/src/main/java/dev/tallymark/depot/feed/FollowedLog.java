@@ -43,8 +43,8 @@ final class FollowedLog implements CommittedLog {
   }
 
   @Override
-  public long newestClock() {
-    return follower.newestClock();
+  public List<Long> newestClocks() {
+    return follower.newestClocks();
   }
 
   @Override

@@ -208,6 +208,11 @@ public final class FactIndex {
     return Arrays.stream(newest).max().orElse(Time.NEVER);
   }
 
+  /** The same by stream. */
+  List<Long> newestClocks() {
+    return Arrays.stream(newest).boxed().toList();
+  }
+
   /** The same of one stream. */
   public long newestClock(int stream) {
     return stream < newest.length ? newest[stream] : Time.NEVER;

@@ -172,7 +172,7 @@ public final class Log {
   /** What a {@link LogFollower} goes by. */
   public LogFollower.Head head() {
     return new LogFollower.Head(
-        committed, base, new TreeMap<>(rosterNews.headMap(committed)), index().newestClock());
+        committed, base, new TreeMap<>(rosterNews.headMap(committed)), index().newestClocks());
   }
 
   /** From any thread. */

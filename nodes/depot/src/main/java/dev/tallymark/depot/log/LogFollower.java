@@ -6,6 +6,7 @@ import dev.tallymark.node.Disk;
 import dev.tallymark.seal.Invariant;
 import dev.tallymark.seal.Mark;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -23,10 +24,13 @@ public final class LogFollower {
   /**
    * The log as of one commit. It is made on the writer's thread, and never changes.
    *
-   * @param newestClock no fact in it has a later clock
+   * @param newestClocks by stream. No fact in it has a later clock
    */
   public record Head(
-      long length, Base base, NavigableMap<Long, Entry.RosterNews> rosterNews, long newestClock) {}
+      long length,
+      Base base,
+      NavigableMap<Long, Entry.RosterNews> rosterNews,
+      List<Long> newestClocks) {}
 
   /** The log's start has moved since the follower's head was made. */
   public static final class Overtaken extends RuntimeException {
@@ -90,8 +94,8 @@ public final class LogFollower {
     return head.length;
   }
 
-  public long newestClock() {
-    return head.newestClock;
+  public List<Long> newestClocks() {
+    return head.newestClocks;
   }
 
   public Entry read(long position) {

@@ -13,6 +13,7 @@ import dev.tallymark.node.link.DepotClaim;
 import dev.tallymark.node.link.Inlink;
 import dev.tallymark.node.link.Item;
 import dev.tallymark.node.link.LaneShard;
+import dev.tallymark.node.link.NewestFacts;
 import dev.tallymark.node.link.Order;
 import dev.tallymark.node.link.ProgramSet;
 import dev.tallymark.node.link.Reach;
@@ -146,7 +147,7 @@ final class DepotSource implements Inlink.Receiver {
   private boolean fenced;
   private ClaimCodec codec = new ClaimCodec();
   private Saved saved = Saved.NOTHING;
-  private long newestFact = Time.NEVER;
+  private final NewestFacts newestFacts = new NewestFacts();
 
   private boolean current;
   private boolean heard;
@@ -509,16 +510,12 @@ final class DepotSource implements Inlink.Receiver {
   public void followsFrom(byte[] logEnd) {
     var in = new In(logEnd);
     context.furthest.heardTuples(depot, LogPoint.read(in));
-    heardOfFactsThrough(in.signed());
+    newestFacts.add(in, context.streams());
   }
 
-  /** No fact from which something has come has a later clock. It may lie above every close. */
-  long newestFact() {
-    return newestFact;
-  }
-
-  void heardOfFactsThrough(long clock) {
-    newestFact = Math.max(newestFact, clock);
+  /** Of the facts from which something has come. They may lie above every close. */
+  NewestFacts newestFacts() {
+    return newestFacts;
   }
 
   @Override

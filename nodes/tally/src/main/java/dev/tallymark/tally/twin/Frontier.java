@@ -3,9 +3,11 @@ package dev.tallymark.tally.twin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallymark.language.core.Reference;
+import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.node.CloseTrace;
 import dev.tallymark.node.Host;
+import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.fleet.Fleet;
 import dev.tallymark.node.fleet.Genesis;
 import dev.tallymark.node.fleet.KnownSchema;
@@ -355,8 +357,19 @@ final class Frontier implements DepotSource.Owner {
     source(depot).followsFrom(logEnd);
   }
 
+  /** No fact of the depot that one of the lane's programs may have had has a later clock. */
   long newestFact(String depot) {
-    return source(depot).newestFact();
+    List<Relation> streams = schemas.newest().streams();
+    return source(depot)
+        .newestFacts()
+        .among(
+            stream ->
+                fleet.programs().values().stream()
+                    .anyMatch(run -> mayRead(run, streams.get(stream).name())));
+  }
+
+  private static boolean mayRead(Deployment run, String stream) {
+    return run.options().lookBack().map(it -> it.readsFrom().containsKey(stream)).orElse(true);
   }
 
   /** How to open a flow from the depot for some of the programs. */
@@ -633,13 +646,13 @@ final class Frontier implements DepotSource.Owner {
   }
 
   void writeNewestFacts(Out out) {
-    out.list(sources.values(), (source, o) -> o.text(source.depot()).signed(source.newestFact()));
+    out.list(sources.values(), (source, o) -> source.newestFacts().write(o.text(source.depot())));
   }
 
   /** After {@link #restore}. A checkpoint of formats 10 has none. */
   void restoreNewestFacts(In in) {
     for (int left = in.hasMore() ? in.index() : 0; left > 0; left--) {
-      source(in.text()).heardOfFactsThrough(in.signed());
+      source(in.text()).newestFacts().add(in, context.streams());
     }
   }
 
