@@ -17,6 +17,7 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | new | [Live programs lag while thousands backfill](live-programs-lag-beside-a-mass-backfill.md) | `CutsBesideBackfillsTest` |
 | X25 | [A join that is running already](x25-a-damaged-store-and-a-join-kept-erased-customers.md) keeps erased customers | `PurgeReportTest.anErasedCustomerLeavesAJoin…` |
 | new | [An upgrade beside a holiday](an-upgrade-beside-a-holiday-gives-no-new-version.md) leaves a wrong plan running, and a sum suspended | two in `EarlierFaultsTest` |
+| new | [An edit of a filter](a-table-gave-a-top-a-second-value.md#still-open-an-edit-of-a-filter) gives a finished shift a second total | `TablesThatMoveTotalsTest.soDoesAFinishedShift…` |
 | new | After an office has begun anew, [a few of its readers](readers-stayed-suspended-after-a-lost-office.md) stay suspended | `LostOfficeTest.andThatReaderGoesOnToo` |
 | new | A retired depot's row is stamped with its distant deadline, and no version may begin before that | `ChangesAfterADepotEndsTest.aRetiredDepotsDistantDeadline…` |
 

@@ -70,6 +70,54 @@ class TablesThatMoveTotalsTest {
   }
 
   @Test
+  void aTableThatWouldGiveATopASecondValueIsRefused() {
+    List<Object> other = List.of("d001", 3 * HOUR);
+    ann.putTable("span", List.of(List.of("d000", 3 * HOUR), other));
+    Deployment program =
+        ann.deploy(
+            "p",
+            """
+            .decl o(parcel: symbol, last: time) .output o
+            o(p, n) :- scan{parcel: p, depot: d, at: t, status: "new"}, span(d, h), h <= 1d,
+                n = top(1) u : { scan{parcel: p, at: u}, t <= u, u <= t + h }.
+            """);
+    scans("finished", 1, 5);
+    scans("open", 9, 15);
+    close(10);
+
+    assertThat(ann.putTable("span", List.of(List.of("d000", 20 * HOUR), other)))
+        .isInstanceOf(ReplaceOutcome.CannotStart.class);
+    close(60);
+
+    assertThat(fleet.rows(program))
+        .as("the tops")
+        .containsExactlyInAnyOrder(List.of("finished", HOUR), List.of("open", 9 * HOUR));
+  }
+
+  @Test
+  @KnownBug("the early shift's totals")
+  void soDoesAFinishedShiftIfAFilterIsEditedDuringTheNext() {
+    ann.putTable("span", List.of(List.of("d000", 2 * HOUR), List.of("d000", 10 * HOUR)));
+    String rules =
+        """
+        .decl o(day: symbol, shift: number, scans: number) .output o
+        o(format_time(w, "%a"), h, n) :- scan{depot: d, at: t}, w = bucket(t, 1d), span(d, h),
+            h >= 0, h <= 12h,
+            n = count : { scan{depot: d, at: u, status: s}, s != "none", w + h <= u, u < w + h + 8h }.
+        """;
+    Deployment program = ann.deploy("p", rules);
+    scans("P", 3, 4, 11);
+    close(12);
+
+    var _ = ann.replace(program, rules.replace("none", "new"));
+    close(60);
+
+    assertThat(fleet.rows(program).stream().filter(row -> row.get(1).equals(2 * HOUR)))
+        .as("the early shift's totals")
+        .hasSize(1);
+  }
+
+  @Test
   void soDoesAPickupWhoseListedDeadlineIsPutOffButNotTheNextPickup() {
     ann.putTable("order", List.of(List.of("P", 5 * HOUR)));
     Deployment program =

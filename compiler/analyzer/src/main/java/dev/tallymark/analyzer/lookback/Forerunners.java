@@ -265,7 +265,9 @@ public final class Forerunners {
       boolean mayAlter =
           report.isPresent()
               ? !hasAnEarliest(output) || own.mayAlterATotal()
-              : !totals.isEmpty() && own.mayAlterATotal() && !own.showsAMovedValue();
+              : (!totals.isEmpty() || own.picksWinners())
+                  && own.mayAlterATotal()
+                  && !own.showsAMovedValue();
       Report group = report.orElse(new Report(output, Form.BY_START, List.copyOf(totals)));
       if (mayAlter && !own.movers().isEmpty() && swapsAWindow(before.get(i), own, group)) {
         return true;

@@ -152,6 +152,11 @@ public final class TotalGroup {
                     && movedEdgeOf(column).isEmpty());
   }
 
+  /** Whether it has a top or a bottom, whose winners are totals even if no key shows that. */
+  boolean picksWinners() {
+    return folds().stream().anyMatch(fold -> fold.fold().isCutoff());
+  }
+
   /** The least of some times stays what it is if only the end of its window moves. */
   boolean mayAlterATotal() {
     return folds().stream()
