@@ -14,6 +14,8 @@
 | They come at several times: a day beside later days | The key stays, but nothing relies on it. The catch-up goes by its tests, and a table or a lateness gets a guard |
 | Its guard | The group has the date of every day that the row joins. A guard whose group would hold an aggregate does not count, so the table is refused if there is no other |
 
+An edit of the second kind still gave finished pairs a second row, which an independent test showed: our chains edited only their lateness. It gets 422 now. With the same windows, `handover=false` gives nothing up.
+
 **Not chosen.** To give such a report no key at all. An aggregate can be a true name, such as the time of a parcel's first scan, and edits of those reports would then be refused.
 
 **Tests.** `ChangesOfReportsTest.andIfARangeOfTimesJoinsItsTotals` draws ten such shapes. Without the fix, 8 of 20 chains gave a second total, and with it none of 60. Two cases in `TablesThatMoveTotalsTest`, one in `ReportKeysTest`, and three mutants.

@@ -10,4 +10,4 @@
 
 **Test.** `RefusalsOfChangesTest` has the case that came with 65591650d.
 
-**What is left.** The refusal itself is needless, and is a known issue.
+**What is left.** The refusal itself is needless, and is a known issue (`TablesThatMoveTotalsTest.aReportThatShowsEachShiftsStart…`). A like report passes if its rule bounds `a` on both sides. No fix was tried.

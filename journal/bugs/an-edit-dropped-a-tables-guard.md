@@ -13,7 +13,9 @@
 | Derive the old groups by the new rules | It withholds the total of a group that the old filter passed over |
 | Refuse every edit within a look-back of such a table | An edit and a table on one day are ordinary work |
 
-**Tests.** Three in `TablesThatMoveTotalsTest`, with two mutants, and `ChangesOfReportsTest.alsoIfItsFilterIsEditedBetweenTables`.
+**Tests.** Five in `TablesThatMoveTotalsTest`, with three mutants, and `ChangesOfReportsTest.alsoIfItsFilterIsEditedBetweenTables`.
+
+**A regression.** The refusal was found anew at each change, so an edit that was made with `handover=false` barred every later table for a look-back. An independent test showed that. Such a change now settles it for all versions before it (`onceThatIsAcceptedLaterTablesPass`, with a mutant).
 
 **A wrong guess.** We first asked that both versions name the same tables. A version names only those that have been replaced, so the first table of a fleet had no guard. The chains found that in 3 of 45.
 
@@ -21,4 +23,4 @@
 
 **Cost.** Such a run stores the earlier text once more.
 
-**What is left.** An edit that makes the windows shorter, beside a table that makes them longer, has no guard. And in seed 57 of those chains a table gives a true row from before the program's start, with no edit.
+**What is left.** An edit that alters the windows too has no guard, and is refused while they may be open. In seed 57 of those chains a table gives a true row from before the program's start, with no edit.

@@ -13,8 +13,10 @@
 - A run has up to twelve guards, or four if more are too costly to plan.
 - If its look-back has a bound and holds more such versions than that, the table gets 422. A later time passes.
 
-**Not chosen.** To refuse such a table also for a reader of all history. Its old versions never leave its look-back, so a daily list would be refused for good. There the oldest guards are still dropped, which is a known issue.
+**A regression.** An independent test added a row to a table fourteen times, and the first table that moved a zone was then refused: each idle version had other windows than the new one, and took a guard. With six, the guards could be planned for the run but not for its catch-up, and all were dropped. A run now falls back to four there too. And past the second guard, versions share one if they agree on every window that the new tables move. Our first try shared it if the later tables had only gained rows, which withheld the first total of a depot that was listed after its window had ended.
 
-**Tests.** Four in `TablesThatMoveTotalsTest`, the known bug among them, and two mutants.
+**Not chosen.** To refuse such a table also for a reader of all history. Its old versions never leave its look-back, so a daily list would be refused for good. There the oldest guards are still dropped, which is a known issue (`TablesThatMoveTotalsTest.aReaderOfAllHistory…`).
+
+**Tests.** Seven in `TablesThatMoveTotalsTest`, the former known bug among them, and four mutants.
 
 **What is left** besides. A resume goes without its guard if the facts of the first total have expired meanwhile. To refuse it would lose all later answers.

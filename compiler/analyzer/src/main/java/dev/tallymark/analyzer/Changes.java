@@ -70,7 +70,10 @@ public final class Changes {
   private static final int MOST_FORERUNNERS = 12;
 
   /** A run gets so many if more are too costly to plan. */
-  private static final int FEW_FORERUNNERS = 4;
+  public static final int FEW_FORERUNNERS = 4;
+
+  /** Beyond so many, versions that agree on the windows that have moved share one guard. */
+  private static final int EXACT_FORERUNNERS = 2;
 
   private static final int RECENT_VERSIONS = 8;
   private static final long STEPS_FOR_MANY_GUARDS = 2 * CompileBudget.STEPS;
@@ -158,10 +161,11 @@ public final class Changes {
   /**
    * The earlier versions that a run guards against.
    *
-   * @param areTooFew whether it needs another within its look-back, and can have none
+   * @param lacksThrough when the newest of those ended against which it needs a guard and has none
+   * @param isBounded whether its look-back has a bound, so that those leave it in time
    */
-  public record Guards(List<Forerunner> planned, boolean areTooFew) {
-    public static final Guards NONE = new Guards(List.of(), false);
+  public record Guards(List<Forerunner> planned, long lacksThrough, boolean isBounded) {
+    public static final Guards NONE = new Guards(List.of(), Time.NEVER, false);
   }
 
   /**
@@ -180,7 +184,7 @@ public final class Changes {
       Layout layout) {
     var found = new ArrayList<Forerunner>();
     long first = Time.NEVER;
-    boolean lacksOne = false;
+    long lacks = Time.NEVER;
     for (int i = 0; i < earlier.size() && found.size() <= MOST_FORERUNNERS; i++) {
       VersionRules.Ended old = earlier.get(i);
       // If no recent version has other windows, only one that is guarded against already can.
@@ -193,8 +197,15 @@ public final class Changes {
         if (one.guard().isPresent() || one.lacksOne()) {
           first = found.isEmpty() ? firstFactOfChange(next, at, tables) : first;
           if (first <= old.until()) {
-            one.guard().ifPresent(found::add);
-            lacksOne |= one.lacksOne();
+            if (one.guard().orElse(null) instanceof Forerunner guard) {
+              boolean joins =
+                  found.size() >= EXACT_FORERUNNERS
+                      && found.getLast().follows(guard)
+                      && Forerunners.agreeOnMovedWindows(
+                          old, earlier.get(i - 1), next, guard.reports(), tables);
+              found.add(joins ? found.removeLast().since(guard) : guard);
+            }
+            lacks = one.lacksOne() ? Math.max(lacks, old.until()) : lacks;
           }
         }
       }
@@ -207,15 +218,17 @@ public final class Changes {
             .findFirst()
             .orElse(List.of());
     // The change that first needs a guard against the same rules is refused if it can have none.
-    boolean losesOne =
+    long lacksThrough =
         found.stream()
             .skip(planned.size())
-            .anyMatch(
+            .filter(
                 one ->
                     found.size() > FEW_FORERUNNERS
                         || one.source().isPresent()
-                        || guarded.contains(one.until()));
-    return new Guards(planned, (lacksOne || losesOne) && first > -LookBack.LAST_CLOCK / 2);
+                        || guarded.contains(one.until()))
+            .mapToLong(Forerunner::until)
+            .reduce(lacks, Math::max);
+    return new Guards(planned, lacksThrough, first > -LookBack.LAST_CLOCK / 2);
   }
 
   private static boolean canGuardAgainst(

@@ -11,6 +11,7 @@ import dev.tallymark.language.core.Source;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.replace.ReplaceOutcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -29,6 +30,7 @@ class TablesThatMoveTotalsTest {
                   .stream scan(parcel: symbol blinded, depot: symbol owner, at: time clock, status: symbol)
                   .static zone(depot: symbol, name: symbol)
                   .static order(parcel: symbol, due: time)
+                  .static shift_end(depot: symbol, after: number)
                   .static span(depot: symbol, length: number)
                   """))
           .orElseThrow();
@@ -37,6 +39,12 @@ class TablesThatMoveTotalsTest {
       .decl o(parcel: symbol, scans: number) .output o
       o(p, n) :- scan{parcel: p, depot: d, at: t, status: "new"}, span(d, h),
           n = count : { scan{parcel: p, at: u}, t < u, u <= t + h }, n > 0.
+      """;
+  private static final String UNTIL_ORDERED =
+      """
+      .decl o(parcel: symbol, scans: number) .output o
+      o(p, n) :- scan{parcel: p, at: t, status: "new"}, order(p, x), t < x,
+          n = count : { scan{parcel: p, at: u}, t < u, u <= x }.
       """;
   private static final String WEEKDAYS =
       """
@@ -188,26 +196,19 @@ class TablesThatMoveTotalsTest {
 
   @Test
   void aGroupKeepsItsTotalThroughManyChangesThatLeaveItsWindowAlone() {
-    putOffAmongElevenTables(10);
+    putOffAmongTables(10, 20);
   }
 
   @Test
   void alsoIfThoseComeFirst() {
-    putOffAmongElevenTables(20);
+    putOffAmongTables(24, 24);
   }
 
-  private void putOffAmongElevenTables(int atHour) {
+  private void putOffAmongTables(int atHour, int lastHour) {
     ann.putTable("order", List.of(List.of("P", 5 * HOUR)));
-    Deployment program =
-        ann.deploy(
-            "p",
-            """
-            .decl o(parcel: symbol, scans: number) .output o
-            o(p, n) :- scan{parcel: p, at: t, status: "new"}, order(p, x), t < x,
-                n = count : { scan{parcel: p, at: u}, t < u, u <= x }.
-            """);
+    Deployment program = ann.deploy("p", UNTIL_ORDERED);
     scans("P", 1, 2, 9);
-    for (int hour = 10; hour <= 20; hour++) {
+    for (int hour = 10; hour <= lastHour; hour++) {
       close(hour);
       long due = (hour >= atHour ? 30 : 5) * HOUR;
       assertThat(ann.putTable("order", List.of(List.of("P", due), List.of("Q" + hour, 35 * HOUR))))
@@ -226,6 +227,68 @@ class TablesThatMoveTotalsTest {
   @Test
   void soDoesOneJustBeforeIt() {
     editAround(false);
+  }
+
+  @Test
+  void oneThatAltersTheWindowTooWaitsUntilThatHasEnded() {
+    put("span", 5 * HOUR);
+    Deployment program = ann.deploy("p", FIRST_HOURS);
+    scans("P", 1, 2, 9);
+    close(10);
+    put("span", 12 * HOUR);
+    close(11);
+    String shorter = FIRST_HOURS.replace("t + h", "t + h - 1h");
+
+    assertThat(ann.replace(program, shorter).toString()).contains("Give a `start`");
+    assertThat(ann.replace(program, shorter, 23 * HOUR)).isInstanceOf(ReplaceOutcome.Done.class);
+    close(40);
+    assertThat(fleet.rows(program)).containsExactly(List.of("P", 1L));
+  }
+
+  @Test
+  void onceThatIsAcceptedLaterTablesPass() {
+    put("span", 5 * HOUR);
+    Deployment program = ann.deploy("p", FIRST_HOURS);
+    close(10);
+    put("span", 12 * HOUR);
+    close(11);
+    String shorter = FIRST_HOURS.replace("t + h", "t + h - 1h");
+    assertThat(ann.replaceWithoutHandover(program, shorter, OptionalLong.empty()))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    close(12);
+
+    assertThat(ann.putTable("span", List.of(List.of("d000", 12 * HOUR), List.of("d001", HOUR))))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
+  void butNotOneThatOnlyBeginsToReadTheTable() {
+    put("span", 5 * HOUR);
+    String capped = FIRST_HOURS.replace("u <= t + h", "u <= t + h, u <= t + 12h");
+    Deployment program = ann.deploy("p", capped.replace("span(d, h)", "h = 12h"));
+    scans("P", 1, 2, 9);
+    close(10);
+
+    assertThat(ann.replace(program, capped)).isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
+  @KnownBug("after fourteen tables")
+  void aReaderOfAllHistoryKeepsItsTotalHoweverManyTablesPutOthersOff() {
+    ann.putTable("order", List.of(List.of("P", 5 * HOUR)));
+    Deployment program = ann.deploy("p", UNTIL_ORDERED);
+    scans("P", 1, 2, 9);
+    var putOff = new ArrayList<List<Object>>(List.of(List.of("P", 30 * HOUR)));
+    for (int hour = 10; hour < 24; hour++) {
+      close(hour);
+      var table = new ArrayList<>(putOff);
+      table.add(List.of("Q" + hour, (hour + 1) * HOUR));
+      assertThat(ann.putTable("order", table)).isInstanceOf(ReplaceOutcome.Done.class);
+      putOff.add(List.of("Q" + hour, 30 * HOUR));
+    }
+    close(40);
+
+    assertThat(fleet.rows(program)).as("after fourteen tables").containsExactly(List.of("P", 1L));
   }
 
   /** Only the old filter counts "mid", and only the new one "late". */
@@ -272,6 +335,43 @@ class TablesThatMoveTotalsTest {
   }
 
   @Test
+  void andThroughAnyNumberOfTablesThatOnlyGainRows() {
+    var rows = new ArrayList<>(spans(5));
+    ann.putTable("span", rows);
+    Deployment program = ann.deploy("p", FIRST_HOURS);
+    scans("P", 1, 2, 9);
+    for (int hour = 10; hour < 26; hour++) {
+      close(hour);
+      rows.add(List.of("new " + hour, 5 * HOUR));
+      assertThat(ann.putTable("span", rows)).isInstanceOf(ReplaceOutcome.Done.class);
+    }
+    close(26);
+    put("span", 30 * HOUR);
+    close(40);
+
+    assertThat(fleet.rows(program)).containsExactly(List.of("P", 1L));
+  }
+
+  @Test
+  void butOneThatWasListedAfterItsWindowHadEndedGetsItsFirst() {
+    var rows = new ArrayList<List<Object>>(List.of(List.of("d001", 5 * HOUR)));
+    ann.putTable("span", rows);
+    Deployment program = ann.deploy("p", FIRST_HOURS);
+    scans("P", 1, 2, 9);
+    for (int hour = 10; hour < 14; hour++) {
+      close(hour);
+      rows.add(List.of(hour == 10 ? "d000" : "new " + hour, 5 * HOUR));
+      assertThat(ann.putTable("span", rows)).isInstanceOf(ReplaceOutcome.Done.class);
+    }
+    close(14);
+    assertThat(fleet.rows(program)).isEmpty();
+    ann.putTable("span", List.of(List.of("d000", 30 * HOUR), List.of("d001", 30 * HOUR)));
+    close(40);
+
+    assertThat(fleet.rows(program)).containsExactly(List.of("P", 2L));
+  }
+
+  @Test
   void andThroughManyResumes() {
     put("span", 5 * HOUR);
     Deployment program = ann.deploy("p", FIRST_HOURS);
@@ -307,6 +407,19 @@ class TablesThatMoveTotalsTest {
             List.of("1970-01-04", 2L, 2L),
             List.of("1970-01-05", 1L, 2L),
             List.of("1970-01-05", 2L, 3L));
+  }
+
+  @Test
+  void anEditOfSuchAReportCannotCatchUp() {
+    List<List<Object>> before = daysBeside("w < v, v < w + 50h");
+    Deployment program = ann.now("p");
+    String edited = program.source().replace("at: u}", "at: u, status: \"mid\"}");
+
+    assertThat(ann.replace(program, edited).toString()).contains("could get a second");
+    assertThat(ann.replaceWithoutHandover(program, edited, OptionalLong.empty()))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    close(201);
+    assertThat(fleet.rows(program)).containsExactlyInAnyOrderElementsOf(before);
   }
 
   private List<List<Object>> daysBeside(String range) {
@@ -455,6 +568,30 @@ class TablesThatMoveTotalsTest {
     assertThat(ann.putTable("zone", List.of(west)).toString())
         .contains("the facts of its first are gone", "handover=false");
     assertThat(ann.putRow("zone", west, OptionalLong.empty(), false))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+  }
+
+  @Test
+  @KnownBug("a table of shifts")
+  void aReportThatShowsEachShiftsStartTakesATableUnderARetention() {
+    fleet.nodes.catalog.apply(new Change.Retain(OptionalLong.of(4 * DAY), OptionalLong.empty()));
+    put("span", 6 * HOUR);
+    put("shift_end", 14 * HOUR);
+    ann.deploy(
+        "p",
+        """
+        .decl o(depot: symbol, start: symbol, scans: number) .output o
+        o(d, format_time(w + a, "%F %H:%M"), n) :- scan{depot: d, at: t}, w = bucket(t, 1d), span(d, a),
+            shift_end(d, b), 0 <= a, b <= 1d, n = count : { scan{depot: d, at: u}, w + a <= u, u < w + b }.
+        """);
+    scans("old", 7);
+    fleet.nodes.world.setWallMillis(22 * DAY);
+    scans("P", 21 * 24 + 7, 22 * 24 + 1);
+    close(22 * 24 + 2);
+    fleet.nodes.world.run(60_000);
+
+    assertThat(ann.putTable("span", spans(7)))
+        .as("a table of shifts")
         .isInstanceOf(ReplaceOutcome.Done.class);
   }
 

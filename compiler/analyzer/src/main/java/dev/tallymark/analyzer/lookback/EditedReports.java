@@ -22,13 +22,14 @@ public final class EditedReports {
         continue;
       }
       Optional<List<Integer>> key = next.of(output);
-      if (key.isPresent() && key.equals(old.of(output))) {
+      boolean altersItsKey = old.hasATotalInItsKey(output) && next.hasATotalInItsKey(output);
+      if (!altersItsKey && key.isPresent() && key.equals(old.of(output))) {
         if (old.startsOf(output, key.get()).orElse(null) instanceof LongerWindow.Starts before
             && next.startsOf(output, key.get()).orElse(null) instanceof LongerWindow.Starts after
             && before.length() < after.length()) {
           longerWindows.add(new LongerWindow(output, before, after));
         }
-      } else if (mayWaitLonger(old, next, output)) {
+      } else if (altersItsKey || mayWaitLonger(old, next, output)) {
         countedAgain.add(output);
       }
     }
@@ -39,8 +40,9 @@ public final class EditedReports {
   }
 
   /**
-   * The outputs with no key whose totals become final later. A group that has had its total would
-   * get another, and the log could not tell that from the total of another group.
+   * The outputs with no key whose totals become final later, and those whose key holds a total. A
+   * group that has had its total would get another, and the log could not tell that from the total
+   * of another group.
    */
   public List<String> countedAgain() {
     return List.copyOf(countedAgain);

@@ -75,6 +75,16 @@ public record Forerunner(
     return new Forerunner(Time.NEVER, until, own, Optional.empty(), reports, source);
   }
 
+  /** Whether it began where the other ended, and has the same guards. */
+  public boolean follows(Forerunner other) {
+    return from == other.until && reports.equals(other.reports) && source.equals(other.source);
+  }
+
+  /** Stands for an earlier one too, whose windows it has kept. */
+  public Forerunner since(Forerunner earlier) {
+    return new Forerunner(earlier.from, until, own, earlier.predecessor, reports, source);
+  }
+
   /** For a run with these rules. */
   Program rulesBeside(Program written) {
     return source

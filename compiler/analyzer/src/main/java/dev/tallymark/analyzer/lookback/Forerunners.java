@@ -13,9 +13,12 @@ import dev.tallymark.language.core.Relation;
 import dev.tallymark.language.core.Term;
 import dev.tallymark.language.rules.LateUnions;
 import dev.tallymark.seal.Time;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -57,15 +60,21 @@ public final class Forerunners {
     }
     List<String> same =
         rules.outputs().stream().filter(one -> haveSameRules(old, rules, one)).toList();
-    List<String> edited =
+    List<String> moved =
         rules.outputs().stream()
             .filter(one -> !same.contains(one) && old.rules().outputs().contains(one))
             .filter(_ -> !old.tables().equals(later.tables()))
             .filter(one -> !(awaitsBounds && pair.hasAnEarliest(one)))
             .filter(one -> pair.mayNeedAGuard(one, false))
             .filter(one -> pair.movesAWindow(one, pair.reportOf(one)))
-            .filter(one -> pair.hasKeptTheWindows(old, one))
             .toList();
+    List<String> edited = moved.stream().filter(one -> pair.hasKeptTheWindows(old, one)).toList();
+    // No guard can pair other windows. But a table that only the edit began to read moves none.
+    boolean hasOtherWindows =
+        edited.size() < moved.size()
+            && atRisk(old, new VersionRules(old.rules(), later.tables()), ended.until(), tables)
+                .stream()
+                .anyMatch(one -> moved.contains(one) && !edited.contains(one));
     List<String> all = Stream.concat(same.stream(), edited.stream()).toList();
     Optional<Forerunner> ofItsText =
         edited.isEmpty()
@@ -76,7 +85,7 @@ public final class Forerunners {
                 .filter(one -> edited.stream().allMatch(one::guards));
     return new Finding(
         ofItsText.or(() -> pair.guard(ended, later, same, false, awaitsBounds)),
-        !edited.isEmpty() && ofItsText.isEmpty());
+        hasOtherWindows || (!edited.isEmpty() && ofItsText.isEmpty()));
   }
 
   /** Whether the edit has changed only what the windows count. If not, the groups are others. */
@@ -120,6 +129,60 @@ public final class Forerunners {
             predecessor,
             reports,
             Optional.of(ended.source()).filter(_ -> isOfItsText)));
+  }
+
+  /**
+   * Whether two versions have the same rows in all the windows that the next one moves, so that one
+   * guard with these reports serves for both.
+   */
+  public static boolean agreeOnMovedWindows(
+      VersionRules.Ended one,
+      VersionRules.Ended other,
+      VersionRules next,
+      List<Report> reports,
+      TableReader tables) {
+    Setting own = settingOf(next);
+    return one.source().equals(other.source())
+        && Stream.of(one, other)
+            .allMatch(it -> settingOf(it.version()).lateness().equals(own.lateness()))
+        && pairOf(one.version(), other.version(), one.until(), tables).stream()
+            .allMatch(pair -> reports.stream().allMatch(pair::differOnlyInWindows))
+        && pairOf(one.version(), next, one.until(), tables).orElse(null)
+            instanceof Forerunners first
+        && pairOf(other.version(), next, one.until(), tables).orElse(null)
+            instanceof Forerunners second
+        && reports.stream()
+            .allMatch(
+                report ->
+                    first
+                        .movedWindows(report)
+                        .filter(it -> second.movedWindows(report).equals(Optional.of(it)))
+                        .isPresent());
+  }
+
+  private boolean differOnlyInWindows(Report report) {
+    return both.groupsOf(both.next(), report.output()).stream()
+        .allMatch(group -> group.readsOnlyAsMovers(both.changed()));
+  }
+
+  /** For each way, the earlier windows of the groups that now have others. Empty if unknown. */
+  private Optional<List<Map<List<Object>, Set<List<Object>>>>> movedWindows(Report report) {
+    List<TotalGroup> before = both.groupsOf(both.old(), report.output());
+    List<TotalGroup> after = both.groupsOf(both.next(), report.output());
+    var ofEach = new ArrayList<Map<List<Object>, Set<List<Object>>>>();
+    for (int i = 0; i < after.size(); i++) {
+      var had = before.get(i).windows(before.get(i).terms(report), Time.FOR_EVER, tables);
+      var has = after.get(i).windows(after.get(i).terms(report), Time.FOR_EVER, tables);
+      if (had.isEmpty() || has.isEmpty()) {
+        return Optional.empty();
+      }
+      var moved = new HashMap<>(had.get());
+      moved
+          .entrySet()
+          .removeIf(it -> it.getValue().equals(has.get().getOrDefault(it.getKey(), it.getValue())));
+      ofEach.add(moved);
+    }
+    return Optional.of(ofEach);
   }
 
   /** The outputs in which other tables from this time on could give some group a second total. */

@@ -261,6 +261,11 @@ public final class TotalGroup {
         .map(Dated::date);
   }
 
+  /** Whether these relations do nothing in the way but give its windows. */
+  boolean readsOnlyAsMovers(Set<String> changed) {
+    return way.body().stream().allMatch(one -> movers.contains(one) || !reads(one, changed));
+  }
+
   /** Whether one of its aggregates may count other members. */
   boolean foldsAnyOf(Set<String> changed) {
     return folds().stream().anyMatch(fold -> reads(fold, changed));

@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -111,10 +112,27 @@ record NewRuns(
     Changes.Guards guards =
         analyses.forerunners(
             timeline, version, program.requestedStart().start(), guarded, layoutOf(version));
-    if (guards.areTooFew()) {
-      warnings.add(movedTooOften(program));
-    }
-    List<Forerunner> earlier = guards.planned();
+    // A change that handed nothing over has accepted the second totals of all before it.
+    long accepted =
+        timeline.periods().stream()
+            .map(Timeline.Period::version)
+            .filter(old -> old.from() < version.from() && !old.handover().catchesUp())
+            .mapToLong(ProgramVersion::from)
+            .reduce(Time.NEVER, Math::max);
+    LongConsumer lacks =
+        through -> {
+          if (guards.isBounded() && through > accepted) {
+            warnings.add(movedTooOften(program));
+          }
+        };
+    lacks.accept(guards.lacksThrough());
+    return guarded(guards.planned(), lacks, planner);
+  }
+
+  private <T> T guarded(
+      List<Forerunner> earlier,
+      LongConsumer lacks,
+      BiFunction<NewRuns, List<Forerunner>, T> planner) {
     if (earlier.isEmpty()) {
       return planner.apply(this, earlier);
     }
@@ -124,6 +142,10 @@ record NewRuns(
               genesis, fleet, program, outputs, analyses, recent, Stranding.NEVER, waits, warnings),
           earlier);
     } catch (Refused _) {
+      if (earlier.size() > Changes.FEW_FORERUNNERS) {
+        lacks.accept(earlier.get(Changes.FEW_FORERUNNERS).until());
+        return guarded(earlier.subList(0, Changes.FEW_FORERUNNERS), lacks, planner);
+      }
       T plain = planner.apply(this, List.of());
       if (stranding == Stranding.NEVER) {
         warnings.add(secondTotalIn(program));

@@ -212,7 +212,7 @@ public record NewSource(
     return again.isEmpty()
         ? LongerWindow.objection(reports.longerWindows(), time, "start")
         : Optional.of(
-            ("the totals of `%s` would wait for longer, and its rows do not show all that groups them, so a"
+            ("the totals of `%s` would wait for longer or catch up, and its rows do not show all that groups them, so a"
                     + " group that has had its total could get a second. Add an output that shows the whole"
                     + " group, or accept that with `handover=false`")
                 .formatted(String.join("` and `", again)));
