@@ -19,7 +19,7 @@
 
 **A wrong guess.** We first asked that both versions name the same tables. A version names only those that have been replaced, so the first table of a fleet had no guard. The chains found that in 3 of 45.
 
-**The judge changed.** It asked for one total for each day, and also for the withheld row, since it knew groups only across equal texts. It now knows them across texts that differ in a status alone.
+**The judge changed.** It asked for one total for each day, and also for the withheld row, since it knew groups only across equal texts. It now knows them across texts that differ in a status alone, if their tables differ too. An independent review asked for that last condition.
 
 **Cost.** Such a run stores the earlier text once more.
 

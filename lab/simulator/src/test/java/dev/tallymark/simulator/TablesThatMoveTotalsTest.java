@@ -508,6 +508,33 @@ class TablesThatMoveTotalsTest {
   }
 
   @Test
+  @KnownBug("the totals of its first day")
+  void andOneThatCaughtUpWhenItsDepotWasFirstListed() {
+    ann.putTable("zone", List.of(List.of("d001", "UTC")));
+    Deployment program =
+        ann.deploy(
+            "p",
+            """
+            .decl o(depot: symbol, start: time, scans: number) .output o
+            o(d, w, n) :- scan{depot: d, at: t}, zone(d, z), w = start_of(t, "day", z),
+                n = count : { scan{depot: d, at: u}, w <= u, u <= end_of(w, "day", z) }.
+            """);
+    scans("P", 44);
+    close(49);
+    var zones = new ArrayList<List<Object>>(List.of(List.of("d001", "UTC")));
+    for (String depot : List.of("d000", "x", "y")) {
+      zones.add(List.of(depot, "UTC"));
+      ann.putTable("zone", zones);
+      close(48 + zones.size());
+    }
+    ann.putTable("zone", List.of(List.of("d001", "UTC"), List.of("d000", "America/Los_Angeles")));
+    close(90);
+
+    assertThat(fleet.rows(program)).isNotEmpty();
+    assertThat(fleet.rows(program)).as("the totals of its first day").hasSize(1);
+  }
+
+  @Test
   void aWindowThatOnlyATableDatesIsKnownByItsStart() {
     ann.putTable("order", List.of(List.of("P", 5 * HOUR)));
     String rules =

@@ -358,7 +358,7 @@ public record Succession(List<Version> versions, String output) {
             old ->
                 !waitsOf(place).totals().isEmpty()
                     && (versions.get(old).differsAtMostInItsLateness(versions.get(place))
-                        || versions.get(old).differsAtMostInItsFilters(versions.get(place))))
+                        || versions.get(old).hasOtherTablesAndFiltersOnly(versions.get(place))))
         .anyMatch(old -> earlier.stream().anyMatch(first -> mayBeOneGroup(place, row, old, first)));
   }
 

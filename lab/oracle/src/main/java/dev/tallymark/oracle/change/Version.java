@@ -3,22 +3,30 @@ package dev.tallymark.oracle.change;
 import dev.tallymark.oracle.Case;
 import dev.tallymark.oracle.Event;
 import dev.tallymark.oracle.naive.Derivations;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
  * One text with one set of tables.
  *
  * @param model what it derives alone, from all the facts
+ * @param tables none if they are not known
  */
-public record Version(String text, Derivations model, Beginning beginning) {
+public record Version(
+    String text, Derivations model, Beginning beginning, Map<String, List<List<Object>>> tables) {
   private static final Pattern LATENESS = Pattern.compile("\\.late \\w+ \\w+");
   private static final Pattern FILTER = Pattern.compile("status: (\"\\w+\"|_)");
   private static final Pattern CALENDAR =
       Pattern.compile("\\b(start|end)_of\\([^\"]*\"(?!hour|minute|second)");
 
+  public Version(String text, Derivations model, Beginning beginning) {
+    this(text, model, beginning, Map.of());
+  }
+
   public static Version of(Case alone, Beginning beginning) {
     Derivations model = alone.oracle().derivations(alone.facts(), Event.horizon(alone.history()));
-    return new Version(alone.program(), model, beginning);
+    return new Version(alone.program(), model, beginning, alone.statics());
   }
 
   /** Comments and layout are no edit. */
@@ -32,9 +40,10 @@ public record Version(String text, Derivations model, Beginning beginning) {
   }
 
   /** A filter here is the status that an atom asks for, or its wildcard. */
-  boolean differsAtMostInItsFilters(Version other) {
-    return bare(FILTER.matcher(text).replaceAll(""))
-        .equals(bare(FILTER.matcher(other.text).replaceAll("")));
+  boolean hasOtherTablesAndFiltersOnly(Version other) {
+    return !tables.equals(other.tables)
+        && bare(FILTER.matcher(text).replaceAll(""))
+            .equals(bare(FILTER.matcher(other.text).replaceAll("")));
   }
 
   boolean readsTheCalendar() {
