@@ -114,7 +114,7 @@ class CatchUpTest {
         .decl o(p: symbol, s: symbol) .output o
         o(p, s) :- scan{parcel: p, at: b, status: "booked"},
           _ = %s y : { scan{parcel: p, at: v, due: y, status: s}, b <= v, v <= b + 1 },
-          scan{parcel: p, at: t, status: "%s"}, %s
+          scan{parcel: p, at: t, status: k}, k = "%s", %s
         """;
     stop(rules.formatted(fold, "mid", UNMET.formatted("t + 20")));
     assertThat(catchUp(rules.formatted(fold, "new", UNMET.formatted("t + 20"))))

@@ -273,7 +273,15 @@ final class OpenWaits {
           var used = new LinkedHashSet<>(Variables.ofTerms(shown));
           fold.outer().stream().filter(it -> it.type() == Type.TIME).forEach(used::add);
           var body = new ArrayList<>(withoutPoints(way));
-          body.removeIf(it -> !isAnEquation(it) && Collections.disjoint(Variables.of(it), used));
+          for (int known = -1; known < used.size(); ) {
+            known = used.size();
+            for (Literal literal : body) {
+              if (isAnEquation(literal) && !Collections.disjoint(Variables.of(literal), used)) {
+                used.addAll(Variables.of(literal));
+              }
+            }
+          }
+          body.removeIf(it -> Collections.disjoint(Variables.of(it), used));
           body.addAll(winnersOf(fold, way));
           body.add(fold);
           var head = new Literal.Atom("contest", shown, Span.NOWHERE);
