@@ -8,8 +8,10 @@ import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.node.link.LinkText;
 import dev.tallymark.node.link.Route;
 import dev.tallymark.seal.In;
+import dev.tallymark.seal.Out;
 import dev.tallymark.seal.flow.Forward;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -81,19 +83,21 @@ class PrivateWireTest {
     String described = LinkText.describe(topic, body);
     return LinkText.isSeal(topic, body)
         ? body.length + " " + described.replaceAll("digest=-?\\d+", "digest")
-        : described
-            + " "
-            + HexFormat.of().formatHex(body, 0, body.length - digestBytes(topic, body));
+        : described + " " + HexFormat.of().formatHex(withoutDigest(topic, body));
   }
 
-  private static int digestBytes(Topic topic, byte[] body) {
-    if (topic != Topic.FLOW) {
-      return 0;
+  /** The log's end comes last, and has the digest after its position. */
+  private static byte[] withoutDigest(Topic topic, byte[] body) {
+    byte[] blanked = body.clone();
+    if (topic == Topic.FLOW) {
+      var in = new In(body);
+      Route.read(in);
+      if (Forward.read(in) instanceof Forward.Data data && data.logEnd().length > 0) {
+        int position = new Out().natural(new In(data.logEnd()).natural()).toBytes().length;
+        int digest = body.length - data.logEnd().length + position;
+        Arrays.fill(blanked, digest, digest + Long.BYTES, (byte) 0);
+      }
     }
-    var in = new In(body);
-    Route.read(in);
-    return Forward.read(in) instanceof Forward.Data data && data.logEnd().length > 0
-        ? Long.BYTES
-        : 0;
+    return blanked;
   }
 }
