@@ -50,3 +50,5 @@ About 550 new seeds ran beside the last fixes, on five busy cores. None failed b
 | 8620054* | a needless wait | Probably the known wait for the other streams just after a change: the row shows the change's own time | **open** |
 | 50610174 | a needless wait | A preview of held rows put 1 MB of tokens on a line of 256 kbit/s, and the site changed its owner. The judge began before that had crossed. It fails with no cap on the lines' time too | **open** |
 | 1620053* | a program is suspended for its work | A changed program took 4,000 million steps | **open**, not traced |
+
+700 more ran at cc9562e6d, from 7630000, 10630000, 17630000 and 27630000, and all passed.
