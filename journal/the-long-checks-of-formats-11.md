@@ -48,7 +48,7 @@ All 444 ran once, without their controls, about halfway through the fixes.
 | an upgraded sum (W61), no result | It lacked the older build. It holds at b8e7e2e95 |
 | two snapshots (W63), no result | They wait for a moment in the client's difference, which the office now works out |
 | broken-off purges (N65), no result | It takes `purged_through` for a purge that has begun. With `purging_through` it holds |
-| each full disk (N65), no result | The node did not notice its full disk, in two runs of three. It held in the other. **Not traced** |
+| each full disk (N65), no result | The node did not notice its full disk, in two runs of three. It held in the other. The script fills the disk once. We took its pause of 12 s out, and saw the same: the node itself then freed 220 MiB, so its disk was not full. With the pause it held |
 | a later wave (N62), no result | It expects stand-ins to give their places back |
 | PgBouncer (N25) and Kerberos (M20), no result | Those programs were not installed |
 

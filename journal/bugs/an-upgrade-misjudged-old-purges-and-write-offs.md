@@ -5,7 +5,7 @@
 | how it showed | cause | fix |
 | --- | --- | --- |
 | `purged_through` was past a customer's deletion while tally nodes had her row, or a question that named her | Until the office says that a purge has taken a row, only its own members report, and no store is erased. Formats 10 never said so | A member whose log has been purged says so if the catalog has no report of any purge |
-| An alert that had been changed beside a silent site 30 days earlier was suspended by the upgrade | Each start of a twin judged the last write-off again, by the run's first fact | A twin judges it once, when its state is chosen. The suspension is in its checkpoint |
+| An alert that had been changed beside a silent site 30 days earlier was suspended by the upgrade | Each start of a twin judged the last write-off again, by the run's first fact | A twin judges it once, when its state is chosen. The suspension is in its checkpoint. A later write-off judged the old one again, as an attack on the fix showed, and now does so only at a twin that starts during its round |
 
 **Not chosen.** To take an old record of the retention for one with ended rows misses the voters, who may replay their log and never read that record.
 

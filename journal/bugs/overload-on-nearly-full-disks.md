@@ -43,6 +43,10 @@ On real processes a killed node whose disk was then filled to the last byte serv
 | Open without that flush | Several logs with torn ends would then outlive a start, which the checks for damage have never met |
 | Delete the files that no checkpoint names, from a store that is only read | A mistake there deletes a state, and it does not free room inside the store |
 
+**The hang was not reproduced.** Two nodes with 10 MiB left had once given no reply for minutes. In three runs that filled disks under load, every node replied. From what we know of RocksDB, a write that is stalled goes on waiting while RocksDB itself waits for room. That is a guess, and nothing was changed for it.
+
+**The four critical programs** stopped the alert once on a draft, which took silence for room for 3 s, and asked only under 64 MiB. Nodes now say no, and are asked from 128 MiB. It then held, in one run.
+
 **Tests.** `AnswersFillDiskTest`, with three mutants, and `RoomToOpenTest`.
 
 **Cost.** Up to 48 MiB of each small tally disk. A node that lets its disk fill gives 503 until it has room, where it used to serve a suspended program.

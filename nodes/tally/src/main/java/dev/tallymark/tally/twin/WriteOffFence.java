@@ -87,11 +87,12 @@ final class WriteOffFence {
         last.chosen(place.lane(), place.shard()).equals(OptionalLong.of(state.token()));
     if (!settled && chosen && lost.haveEnded(state.round())) {
       settled = true;
+      WrittenOffSites newlyLost = lost.without(closed.depots());
       closed = lost;
       parts.suspendThoseThatForgot(lost);
-      // Not again at each start, since what an earlier build has let pass may be long past it.
+      // Only once for a site, since what an earlier build has let pass may be long past it.
       if (state.lastWon() < state.round()) {
-        parts.suspendThoseThatMissed(lost);
+        parts.suspendThoseThatMissed(newlyLost);
       }
       state = state.won();
       frontier.cuts().closeForEver(lost.closing());

@@ -23,6 +23,11 @@ public record WrittenOffSites(List<Site> sites, List<PlacedShard> shards) {
     return sites.stream().map(Site::depot).toList();
   }
 
+  public WrittenOffSites without(List<String> depots) {
+    return new WrittenOffSites(
+        sites.stream().filter(site -> !depots.contains(site.depot())).toList(), shards);
+  }
+
   /** Those that count as closed for ever, once their round has ended. */
   public List<String> closing() {
     return sites.stream().filter(site -> !site.awaitsSuccessor()).map(Site::depot).toList();
