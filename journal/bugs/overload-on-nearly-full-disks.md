@@ -20,7 +20,7 @@ No run gave a false alert.
 
 ## The fourth try: ask the others
 
-All three tries had to guess who took the room, and a wrong guess filled every disk. Now a node that would excuse a program first asks whether the fleet can do without it: there are three tally nodes or more, and all others serve and have 128 MiB (`RoomElsewhere`). So a wrong guess costs that node alone, and disks that fill together stop programs as before.
+All three tries had to guess who took the room, and a wrong guess filled every disk. Now a node that would excuse a program first asks whether the fleet can do without it: there are three tally nodes or more, and all others serve and have 2 GiB (`RoomElsewhere`). So a wrong guess costs that node alone, and disks that fill together stop programs as before.
 It excuses them once it has under 64 MiB, unless 16 MiB of answers came, while it was whole, as it went there from 128.
 
 On real processes, with one disk filled to leave 40 MiB, two critical programs gave about 100 MiB of answers more. That node stopped 8 times, and nothing was suspended. When it got its room back it ran out again while it caught up, and suspended both, as in run 2. That is why only a whole node counts the answers.
@@ -45,7 +45,7 @@ On real processes a killed node whose disk was then filled to the last byte serv
 
 **The hang was not reproduced.** Two nodes with 10 MiB left had once given no reply for minutes. In three runs that filled disks under load, every node replied. From what we know of RocksDB, a write that is stalled goes on waiting while RocksDB itself waits for room. That is a guess, and nothing was changed for it.
 
-**The four critical programs** stopped the alert once on a draft, which took silence for room for 3 s, and asked only under 64 MiB. Nodes now say no, and are asked from 128 MiB. It then held, in one run.
+**The four critical programs** stopped the alert once on a draft, which took silence for room for 3 s, and asked only under 64 MiB. Nodes now say no, and are asked from 128 MiB. It then held in three runs and did not end in 100 s in a fourth, but a twin's disk reached 0 MiB each time, which it did not in a run of the build before. We had asked the others for only 128 MiB, and a compaction takes one node below 64 while its twin still has that. They must now have 2 GiB, so small disks that fill together are judged as before.
 
 **Tests.** `AnswersFillDiskTest`, with three mutants, and `RoomToOpenTest`.
 

@@ -142,7 +142,7 @@ class AnswersFillDiskTest {
 
   @Test
   void itIsIfAnotherNodeIsShortToo() {
-    checkThatItIsStoppedAfter(() -> fleet.tally("t1").disk().setFreeBytes(100 << 20));
+    checkThatItIsStoppedAfter(() -> fleet.tally("t1").disk().setFreeBytes(1_000 << 20));
   }
 
   @Test

@@ -177,9 +177,9 @@ public final class Answers {
     }
   }
 
-  /** Whether this node's disk is far from stopping a critical program. */
+  /** Whether this node's disk is so far from full that it is not filling together with another. */
   public boolean haveRoom() {
-    return host.disk().scratch().freeDiskBytes() >= DiskGuard.ALWAYS_SHORT_BYTES;
+    return host.disk().scratch().freeDiskBytes() >= DiskGuard.SHORT_BYTES;
   }
 
   /** Any thread may ask. */

@@ -20,8 +20,8 @@ import java.util.function.Supplier;
  * fleet can do without this node, it rather lets its disk fill, and fails alone.
  */
 final class DiskGuard {
-  private static final long SHORT_BYTES = 2L << 30;
-  static final long ALWAYS_SHORT_BYTES = 128 << 20;
+  static final long SHORT_BYTES = 2L << 30;
+  private static final long ALWAYS_SHORT_BYTES = 128 << 20;
 
   /** The catalog's, and the only part that critical programs must leave. */
   private static final long RESERVE_BYTES = 64 << 20;
