@@ -45,7 +45,7 @@ On real processes a killed node whose disk was then filled to the last byte serv
 
 **The hang was not reproduced.** Two nodes with 10 MiB left had once given no reply for minutes. In three runs that filled disks under load, every node replied. From what we know of RocksDB, a write that is stalled goes on waiting while RocksDB itself waits for room. That is a guess, and nothing was changed for it.
 
-**The four critical programs** stopped the alert once on a draft, which took silence for room for 3 s, and asked only under 64 MiB. Nodes now say no, and are asked from 128 MiB. It then held in three runs and did not end in 100 s in a fourth, but a twin's disk reached 0 MiB each time, which it did not in a run of the build before. We had asked the others for only 128 MiB, and a compaction takes one node below 64 while its twin still has that. They must now have 2 GiB, so small disks that fill together are judged as before.
+**The four critical programs** stopped the alert once on a draft, which took silence for room for 3 s, and asked only under 64 MiB. Nodes now say no, and are asked from 128 MiB. It then held in three runs and did not end in 100 s in a fourth, but a twin's disk reached 0 MiB each time, which it did not in a run of the build before. We had asked the others for only 128 MiB, and a compaction takes one node below 64 while its twin still has that. They must now have 2 GiB, so small disks that fill together are judged as before. In one run since, all four were suspended, but a twin still went down to 2 MiB for a moment. So the old rule too leaves little on such disks, which now also hold `room-to-open`.
 
 **Tests.** `AnswersFillDiskTest`, with three mutants, and `RoomToOpenTest`.
 
