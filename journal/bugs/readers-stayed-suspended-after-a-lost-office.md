@@ -13,6 +13,8 @@
 
 **A wrong guess.** We took it that a reader cannot have used a row that is not closed. One that lists keys, or looks up by a value, joins the row first and asks later whether it is the latest. With a new row of the same time, the old value would pass. So only readers that `ClosedReads` clears move to the copy, and a test and a mutant hold that.
 
+**What the fix broke.** A reader with its own rows can go on only at rest, and until then the office refused its twin's whole flow. An independent, model-written test showed that one such reader with a backlog held all others back for as long as it had work. It is now suspended after 15 s, and the plain reader answered after 16 on real processes. `butOneThatNeverRests…` has it.
+
 **What is left.** Those other readers are suspended, which `andThatReaderGoesOnToo` shows as a known bug. So are the readers of a change that only the killed twins had: answers rest on it, and no machine has it. A table of changes with more columns than the time is not handled, since its deletions would keep the lost keys.
 
 **Cost.** One more seal in each record of a tally node's points, for the office alone.

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -304,6 +305,33 @@ class LostOfficeTest {
 
     assertThat(fleet.rows(own)).containsExactly(List.of("p1", 0L));
     assertThat(fleet.nodesWith("lost with the office")).isEmpty();
+  }
+
+  @Test
+  void butOneThatNeverRestsHoldsNoOtherReaderBack() {
+    fleet.change("person", false, "p1", Reference.BEGINNING, "ann", "x");
+    Deployment tiers = fleet.deploy("tiers", TIERS);
+    Deployment busy =
+        fleet.deploy(
+            "busy",
+            """
+        .decl o(p: symbol, n: number) .output o
+        o(p, strlen(n)) :- scan{parcel: p, at: t}, person{id: p, name: n, mail: "x"} @ t.
+        o(p, x) :- scan{parcel: p, at: t}, !{ scan{parcel: p, at: u}, t < u, u <= t + 1 },
+          x = range(t, 9000000000000), x % 2 = 2.
+        """);
+    fleet.close(9_000, "d000", "d001", OFFICE);
+    rest();
+    fleet.nodes.busyThreads.slowDown(1_000);
+    IntStream.range(0, 8).forEach(i -> fleet.send("scan", "p" + i, "d000", 9_500L, "out"));
+    fleet.close(10_000, "d000", "d001", OFFICE);
+    rest();
+    assertThat(fleet.nodes.tally("t0").node().suspended(busy)).isEmpty();
+    fleet.send("booked", "p", "d000", 15_000L, "bob");
+    beginAnewWith(Map.of("bob", "new"));
+
+    assertThat(fleet.nodes.progressOf("t0", tiers)).isEqualTo(20_000);
+    assertThat(fleet.rows(tiers)).contains(List.of("p", "new"));
   }
 
   private void beginAnewWith(Map<String, String> tiers) {

@@ -30,7 +30,9 @@ import dev.tallymark.seal.Time;
 import dev.tallymark.tally.arrange.RowIntake;
 import dev.tallymark.tally.view.TwinView;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -137,6 +139,9 @@ final class DepotSource implements Inlink.Receiver {
   /** An opening that is out of date waits no longer than this for its depot. */
   private static final long LONGEST_OPENING_MILLIS = 20_000;
 
+  /** A reader can go on in a new log only at rest, and the office serves nobody until it has. */
+  private static final long LONGEST_WAIT_FOR_REST_MILLIS = 15_000;
+
   private static final int READERS_PER_MILLI = 60;
   private static final long LONGEST_READERS_REST_MILLIS = 30_000;
 
@@ -162,6 +167,9 @@ final class DepotSource implements Inlink.Receiver {
 
   /** Until then, another opening would end its flow before that had carried anything. */
   private long undisturbedUntil = Long.MIN_VALUE;
+
+  /** For each reader that a new log has refused, when it was first found at work. */
+  private final Map<Long, Long> awakeSince = new HashMap<>();
 
   /** Until then, other readers of the same rows are no reason for an amendment. */
   private long readersDue = Long.MIN_VALUE;
@@ -490,11 +498,14 @@ final class DepotSource implements Inlink.Receiver {
         continue;
       }
       if (context.receiver.isAwake(reader)) {
-        refused.remove(Long.valueOf(reader));
+        if (now() - awakeSince.computeIfAbsent(reader, _ -> now()) < LONGEST_WAIT_FOR_REST_MILLIS) {
+          refused.remove(Long.valueOf(reader));
+        }
       } else if (context.receiver.deletionsOfOwnRows(reader, reach, restart).orElse(null)
           instanceof List<Item> deletions) {
         context.receiver.take(deletions);
         progress.skip(reader, restart);
+        awakeSince.remove(reader);
         any = true;
       }
     }
