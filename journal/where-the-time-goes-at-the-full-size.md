@@ -284,6 +284,36 @@ While it was calm, the tally nodes used 10 cores, and the depots 21. No punctual
 Since the sixth run, old repeats no longer go through each node's first thread, and `whole` goes by fresh reports. Some hundred other fixes came with them. A small fleet has shown the cure, but it had not shown the fault at its size either.
 **Do two returning tally nodes still put every subscriber a minute behind at the peak, and are the answers at the full size still right?** The fleet is the sixth run's.
 
+## The seventh run, at 57ccbb7d3
+
+It had the sixth run's command with `--seed 7407`, and 2.30 billion facts. It ran once, for 212 core-hours, and we did not intervene. The hosts took 1 to 2% of the tally nodes' time.
+**The returning nodes no longer stall the others. But none of its answers was checked:** DuckDB ran out of its 15 GiB of scratch on some analyst's program, and the answers were only in the benchmark's memory. The sixth run's check had passed with another seed, and we had not rehearsed this one. So half of the question is unanswered.
+
+| phase | took | limit | half, 90% and all had finished | computing, in the kernel, stolen, on disk, idle: % of all cores | why the last were last |
+| --- | ---: | ---: | --- | --- | --- |
+| loading the history | 389 s | not counted | 124, 145, 389 s | | the hub |
+| deploying | 25 s | 1 s | | depots 46, 9, 4, 0.4, 40; tally nodes 37, 17, 6, 0.2, 39 | |
+| `missing` is live, from its deploy | 156 s | 10 s | | | it waits for the depots |
+| **all but the complete alert are live** | **492 s** | **68 s** | 373, 404, 492 s | up to the 90%: tally nodes 49, 20, 2, 1.3, 28; depots 39, 8, 4, 0.3, 49. In the tail: tally nodes 47, 13, 1, 2.7, 35 | `losses_by_period`, `stuck_by_route` and `reached` |
+| **the complete alert** | **785 s** | 68 s | | alone: tally nodes 30, 10, 1, 1.1, 57 | not looked into again |
+
+| a close, ms after it was due | limit | p50 | p99 | the sixth run's p99 |
+| --- | ---: | ---: | ---: | ---: |
+| calm: it is committed and sealed at all sites | 4 | 16 | 66 | 141 |
+| **calm: the subscriber of `missing` has it** | **48** | **78** | **478** | 183 |
+| calm: the narrow analysts' subscribers have it | 48 | 213 | 558 | 307 |
+| at the peak: it is committed and sealed at all sites | 4 | 38 | 808 | 655 |
+| **at the peak, with three kills: the subscriber of `missing` has it** | **48** | **89** | **764** | 630 |
+| then: the narrow analysts' subscribers have it | 48 | 270 | **1,003** | 41,255 |
+| then: the broad analysts' | 48 | 357 | 3,856 | |
+| then: those of the eleven other named programs | 48 | 431 | 10,789 | |
+
+A p99 of 150 calm closes is the second worst, and a node is paused each minute, so one run says little about it. No punctual scan of 32 million was refused, no program was suspended, and no tally node halted.
+
+- **The killed node** served 18 s after its start, was a full copy after 41, and was `whole` after 153.
+- **The emptied node** served after 134 s and was a full copy after 139. It was not `whole` when the run ended after 247 s, and said that all 3,011 programs were behind. That word is now true, and the return is as slow as before.
+- **The calm tally nodes took 18.5 cores, where the sixth run's took 10. We did not trace that.** It was steady for three minutes, in the normal lane's threads. One twin's log gave 44% of its thread to upkeep. Memory was at 85% against 72%, with about 700 major faults a second, and the run began at midnight and not at 20:00. It may also be the cost of a fix.
+
 ## What stands in the way
 
 | target | obstacle | the measurement |
