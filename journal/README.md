@@ -56,6 +56,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 - [A window moves where its parts do not add up](a-window-moves-where-its-parts-do-not-add-up.md): `count distinct` and percentiles.
 
 ## Planning
+- [Two rewrites of states stay out](two-rewrites-of-states-stay-out.md)
 - [Rewrites never change a need, and forgetting follows the need that is there](rewrites-never-change-a-need.md): an answer's label does not depend on the layout.
 - [Placing steps on shards](placing-steps-on-shards.md): where a candidate may be, so that it meets all its witnesses.
 - [Counts: ranks where an answer must stream, shares where a window closes](counting-by-rank-and-by-shares.md): exact counts, though private columns stay at home.

@@ -4,6 +4,16 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Changes to programs and tables
 
+- [Rows past a suspension stayed at some nodes](rows-past-a-suspension-stayed-at-some-nodes.md)
+- [Guards ran out after four tables](guards-ran-out-after-four-tables.md)
+- [An edit gave every past `top` again](an-edit-gave-every-past-top-again.md)
+- [An edit dropped a table's guard](an-edit-dropped-a-tables-guard.md)
+- [A table gave a top a second value](a-table-gave-a-top-a-second-value.md)
+- [A report by shift was suspended by a table](a-report-by-shift-was-suspended-by-a-table.md)
+- [A lost plan was blamed on another build](a-lost-plan-was-blamed-on-another-build.md)
+- [A later version forgot that it reads a reference](a-later-version-forgot-that-it-reads-a-reference.md)
+- [A key held a total](a-key-held-a-total.md)
+- [A change after a write-off dropped the unclosed facts](a-change-after-a-write-off-dropped-the-unclosed-facts.md)
 - [Tables gave second totals in silence](tables-gave-second-totals-in-silence.md)
 - [Rows caught up that nobody was waiting on, and one that was owed did not](rows-caught-up-that-nobody-waited-on.md)
 - [N61: more ordinary changes were refused, or had their program suspended](n61-one-program-barred-ordinary-changes.md)
@@ -156,6 +166,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Questions, `why` and `held`
 
+- [One `why` during a resharding halted the twins](why-during-a-resharding-halted-the-twins.md)
+- [`why` derived a state's change that never came](why-derived-a-change-that-never-came.md)
 - [N64: `why` refused a parcel with no alert](n64-why-refused-a-parcel-with-no-alert.md)
 - [W69: listings passed for whole when they were stale, empty or wrong](w69-listings-passed-for-whole.md)
 - [W68: a table began before the end of an answered question](w68-a-table-began-before-the-end-of-a-question.md)
@@ -252,6 +264,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A row that waited at the gate was taken for late](a-row-at-the-gate-was-taken-for-late.md)
 
 ## Tally nodes and the catalog
+- [Twins copied a runaway back and forth](twins-copied-a-runaway-back-and-forth.md)
+- [Readers stayed suspended after a lost office](readers-stayed-suspended-after-a-lost-office.md)
+- [A restarted node waited for the close of a lost site](a-restarted-node-waited-for-a-lost-sites-close.md)
+- [A restart let a runaway finish](a-restart-let-a-runaway-finish.md)
+- [A resharding beside a silent depot kept every fact](a-resharding-beside-a-silent-depot-kept-every-fact.md)
 - [`why` and `held` missed what the office had](why-and-held-missed-what-the-office-had.md)
 - [An election timed out before it had asked](an-election-timed-out-before-it-had-asked.md)
 - [`whole` went by missing or old reports](whole-went-by-missing-or-old-reports.md)
@@ -314,6 +331,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Disks, backups and upgrades
 
+- [Answers that the release had erased came again](answers-that-the-release-had-erased-came-again.md)
+- [An upgrade misjudged old purges and write-offs](an-upgrade-misjudged-old-purges-and-write-offs.md)
+- [An upgrade beside a holiday gives no new version](an-upgrade-beside-a-holiday-gives-no-new-version.md)
 - [Overload on nearly full disks](overload-on-nearly-full-disks.md)
 - [An upgraded fleet had purged through 1970](an-upgraded-fleet-had-purged-through-1970.md)
 - [N65: a purge filled the disks, and a full disk leaked the heap](n65-a-purge-filled-the-disks.md)
@@ -380,6 +400,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Privacy and access
 
+- [X25: a damaged store and a join kept erased customers](x25-a-damaged-store-and-a-join-kept-erased-customers.md)
 - [X27: questions used up the caps, and alerts were suspended](x27-questions-used-up-the-caps.md)
 - [X26: a fact leaves with a column that nobody needs of it (open)](x26-a-fact-left-with-a-column-that-nobody-needed.md)
 - [X25: erased customers stayed in the files](x25-erased-customers-stayed-in-files.md)
@@ -466,6 +487,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ## Kafka, PostgreSQL and the clients
 
+- [Rows that could be read once emptied a reference](rows-that-could-be-read-once-emptied-a-reference.md)
+- [One sink renamed the table of another](one-sink-renamed-the-table-of-another.md)
+- [Late copies of a snapshot undid a later one](late-copies-of-a-snapshot-undid-a-later-one.md)
+- [A source of two references skipped records](a-source-of-two-references-skipped-records.md)
+- [A merge of many partitions fell behind](a-merge-of-many-partitions-fell-behind.md)
+- [A first load missed a tombstone](a-first-load-missed-a-tombstone.md)
 - [M24: a tuple's seal got 410, and `versions` named the wrong table](m24-a-tuples-seal-and-a-versions-table.md)
 - [A running source did not merge partitions](a-running-source-did-not-merge-partitions.md)
 - [M24: an append that was stored got 412](m24-a-stored-append-got-412.md)
@@ -511,6 +538,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A `_held` table came only with the first look](a-held-table-came-only-with-the-first-look.md)
 
 ## Checks and tests
+- [M27: the manual contradicted itself, and called bugs limits](m27-the-manual-contradicted-itself-and-called-bugs-limits.md)
 - [Two false alarms about lost sites](two-false-alarms-about-lost-sites.md)
 - [Some seeds spend minutes in the planner (open)](seeds-spend-minutes-in-the-planner.md)
 - [Seven mutants had lost their tests, and a merge's run saw one of them](seven-mutants-had-lost-their-tests.md)
