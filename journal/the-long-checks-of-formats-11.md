@@ -98,3 +98,20 @@ The stricter `Comparison` forbids one case that the product has: a row after a c
 | `QuestionsOfAddedStreamsTest` | As strict, with one more test |
 | `JoinQuorumTest` | As strict. Its old rule was changed so that the row still waits at the gate, and no assertion was |
 | `StoredFleetsIT` | Laxer in one case. Before it reshards 9/expired-facts, it demands the refusal and deletes two readers of all history, so their later answers are checked only in the run with no resharding. Its new check of expiry is stricter |
+
+A model that had written none of the last changes then read these. It changed no checker.
+
+| changed test or checker | verdict |
+| --- | --- |
+| `PrivateWireTest` | As strict. It leaves out the digest's 8 bytes as before, and compares the newest clocks too |
+| `Judge.catchesUpOnALostSite` | Laxer. It excuses a suspension for a lost plan if any catch-up of that program, at any time, has read a site that is written off. It does not ask which run is suspended. Every tally disk may have been lost, and it must end before the fleet is idle, as before |
+| `MissedSites` | Stricter than what it replaced. It does not ask whether the program can read that site, so seeds would miss a needless suspension of one that names other depots. It excuses one until every twin has saved the site's log, and after any later loss of disks |
+| `Cluster.lastLostClock` | Laxer. It counts the newest fact that was sent to the lost site, in any stream, even if it was refused or never left the site. The product counts only what it heard, in streams that are read. It widens each excuse that asks `readsWrittenOffFacts`, so only `ChangesBesideALostSiteTest` would notice a needless refusal there |
+| `QuestionFleet` | As strict. It plans for the catalog's generation, which is the founding one in every test with no resharding |
+| `TablesThatMoveTotalsTest` | Stricter: `alsoIfThoseComeFirst` has 15 tables where it had 11, and the rest is new |
+| the oracle's `CatchUpTest` | As strict. The alert's status is now edited in an equation, which is the harder form. It replaced the edit in the atom, which that test no longer has |
+| `LostCatchUpTest` | New. It demands at least one suspension, and the true reason in each |
+| `AnswersFillDiskTest.itIsIfAnotherNodeIsShortToo` | Stricter: the program must be stopped beside 1,000 MiB, where it was beside 100 |
+| the mutant of a union's blank column | Laxer. It now breaks `Supply` and `FilterSet` together, so no mutant shows that a test guards either alone |
+| the mutant of a node that is whole with no twin | Laxer. Its second edit has a mutant of its own, but its first survived alone, and no mutant shows that a test guards `wasGood` there |
+| the mutant of a lost office's closes | Laxer in form. Its second edit is also a mutant by itself, with the same test. So it would be caught without its first edit, and no longer shows that anything guards that line |

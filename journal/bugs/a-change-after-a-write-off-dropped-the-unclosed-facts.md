@@ -29,4 +29,4 @@
 
 **Still open.** The same test found that a state which the write-off has suspended refuses every replacement, and each refusal named a later start that was refused in turn. A new version must also give the difference that the suspended one owes (`StateStart.overdue`), and that reads the lost facts from any start. The refusal now says so. To leave that difference out under `--no-handover` would need each log to stop waiting for it, and was not built.
 
-**Tests.** `ChangesBesideALostSiteTest`, each fix with a mutant.
+**Tests.** `ChangesBesideALostSiteTest`, each fix with a mutant, but for the refusal of the suspended state. Without that fix, `aStateThatWasEditedMeanwhile…` fails on a refusal that names a later start.

@@ -8,6 +8,6 @@
 
 **Fix.** A first reading that finds a gap stops if it began longer ago than that setting. Gaps from before its start get the 30 s of slack that a running source has, or a topic with a tiny setting could never be loaded. Later gaps get none.
 
-**Test.** `ChangeFeedTest.compactionStopsOnly…`, which had asserted that a first reading of 30 hours goes on.
+**Test.** `ChangeFeedTest.compactionStopsOnly…`, which had asserted that a first reading of 30 hours goes on. It fails if a first reading is spared the check again. No test covers how `Partitions` tells later gaps from earlier ones.
 
 **Cost.** A first load of a compacted topic must end within `delete.retention.ms`, as Kafka asks of every reader. The message says to raise it.

@@ -8,7 +8,7 @@
 
 **Fix.** A record is judged against the ends that were asked just after it was fetched, since an earlier change of its key lies below those. A partition is paused only once it holds 256 KiB. Our first mend still stopped at the first record that had to wait, which let steady traffic starve a record that was stamped ahead. The other partitions now go on.
 
-**Test.** `ChangeFeedTest.steadyTraffic…`. In one run of the finder's script, none of 10,492 changes was put off, and none of 34 bookings was wrong.
+**Test.** `ChangeFeedTest.steadyTraffic…`. It fails with the old merge, which has handed over 2 records where 56 are due, and also with our first mend. In one run of the finder's script, none of 10,492 changes was put off, and none of 34 bookings was wrong.
 
 **Cost.** Up to 256 KiB and one poll's records for each partition.
 

@@ -8,6 +8,6 @@
 
 **Fix.** All fetched records enter the merge first. It then makes all its calls, for all topics, before it hands over any record. The check for compacted gaps now also seeks back if it fails.
 
-**Test.** `ChangeFeedTest.aCallThatFailsForOneTopicLosesNoRecordOfAnother`. The old merge took one topic at a time, so only the finder's script shows the old code failing.
+**Test.** `ChangeFeedTest.aCallThatFailsForOneTopicLosesNoRecordOfAnother`. It fails if the merge goes through the topics one at a time. But it passes with the old merge, since that loop was in `Partitions.poll`, which it does not call. So only the finder's script shows the old code failing.
 
 **Cost.** None. It makes one call to each leader where it made one for each topic.

@@ -12,7 +12,7 @@
 
 **Test.** `TablesThatMoveTotalsTest.aTableThatWouldGiveATop…`, with a mutant.
 
-**Cost.** Such a table is refused, where a guard would let it pass. An independent, model-written attack showed that one which only shortens the window is now refused too, needlessly. We kept the fix, since a second value is worse, and list that in the known issues.
+**Cost.** Such a table is refused, where a guard would let it pass. An independent, model-written attack showed that one which only shortens the window is now refused too, needlessly. We kept the fix, since a second value is worse, and list that in the known issues (`butNotOneThatOnlyShortensItsWindow`).
 
 ## Still open: an edit of a filter
 The same test showed that an edit during the late shift gives the finished early shift a second total, if the row shows a weekday. The catch-up goes by the facts that the old version still waits on, and both shifts wait on the day's scans. To refuse every edit of a report with no key would refuse ordinary work, and nothing yet proves that a fact has only one window. No fix was built. `soDoesAFinishedShift…` is its known bug.

@@ -9,6 +9,6 @@
 
 **Not chosen.** To take an old record of the retention for one with ended rows misses the voters, who may replay their log and never read that record.
 
-**Tests.** `PurgeReportTest.alsoIfAnEarlierBuildHasPurgedTheOffice`, with a mutant. The second needs an earlier build's wrong run, so only that test's own script has shown it. `ChangesBesideALostSiteTest` shows that a suspension outlives a restart.
+**Tests.** `PurgeReportTest.alsoIfAnEarlierBuildHasPurgedTheOffice`, with a mutant. The second needs an earlier build's wrong run, so only that test's own script has shown it at an upgrade. `ChangesBesideALostSiteTest` shows that a suspension outlives a restart. Its `aSecondWriteOffDoesNot…` has a sound run that looks the same, and fails if a later write-off judges the old one again. Writing it showed [another bug](a-second-write-off-takes-a-state-for-lost.md).
 
 **Cost.** An upgraded fleet whose office had been purged erases its tally stores at each step from then on, even if no row had ended.

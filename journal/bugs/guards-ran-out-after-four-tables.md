@@ -20,4 +20,4 @@
 **Tests.** Seven in `TablesThatMoveTotalsTest`, the former known bug among them, and four mutants.
 
 **What is left** besides. A resume goes without its guard if the facts of the first total have expired meanwhile. To refuse it would lose all later answers.
-An independent test found two more, and no fix was tried. Many guards take room in the catalog: with three reports by local day, the sixth table that moved a zone got 409, where it used to pass with guards dropped. And a day that catches up when its depot is first listed is in no guard, since the version before had no such group open (`andOneThatCaughtUpWhenItsDepotWasFirstListed`, a known bug).
+An independent test found two more, and no fix was tried. Many guards take room in the catalog: with three reports by local day, the sixth table that moved a zone got 409, where it used to pass with guards dropped. In the simulator the first such table passes with 12 reports and is refused with 30. That takes over a minute to plan, so the known bug has three reports in a catalog that other programs have nearly filled (`theGuardsOfThreeDailyReports…`). And a day that catches up when its depot is first listed is in no guard, since the version before had no such group open (`andOneThatCaughtUpWhenItsDepotWasFirstListed`, a known bug).

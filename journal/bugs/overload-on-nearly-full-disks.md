@@ -47,6 +47,6 @@ On real processes a killed node whose disk was then filled to the last byte serv
 
 **The four critical programs** stopped the alert once on a draft, which took silence for room for 3 s, and asked only under 64 MiB. Nodes now say no, and are asked from 128 MiB. It then held in three runs and did not end in 100 s in a fourth, but a twin's disk reached 0 MiB each time, which it did not in a run of the build before. We had asked the others for only 128 MiB, and a compaction takes one node below 64 while its twin still has that. They must now have 2 GiB, so small disks that fill together are judged as before. In one run since, all four were suspended, but a twin still went down to 2 MiB for a moment. So the old rule too leaves little on such disks, which now also hold `room-to-open`.
 
-**Tests.** `AnswersFillDiskTest`, with three mutants, and `RoomToOpenTest`.
+**Tests.** `AnswersFillDiskTest`, with three mutants, and `RoomToOpenTest`. That fails if a failed opening leaves the file there. It does not show that the supervisor makes the file, which only the real processes did.
 
 **Cost.** Up to 48 MiB of each small tally disk. A node that lets its disk fill gives 503 until it has room, where it used to serve a suspended program.

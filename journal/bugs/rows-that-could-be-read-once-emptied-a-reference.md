@@ -6,6 +6,6 @@
 
 **Fix.** If a later reading gives fewer rows than were sent, the client throws, and nothing is stored.
 
-**Test.** `ClientFaultsTest.aSnapshotWhoseRowsCannotBeReadAgain…`.
+**Test.** `ClientFaultsTest.aSnapshotWhoseRowsCannotBeReadAgain…`, which fails without the fix.
 
 **Cost.** A table that loses rows between the two readings makes the call fail too. Call it again.

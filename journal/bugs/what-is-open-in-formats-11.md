@@ -11,6 +11,9 @@ Each test asserts the promise, and is marked `@KnownBug`. It counts bytes, steps
 | new | [One short disk](overload-on-nearly-full-disks.md) suspends heavy programs that are not critical at every node | none, since a test of runaways asks for just that |
 | new | [A state that a write-off has suspended](a-change-after-a-write-off-dropped-the-unclosed-facts.md) can only be deleted | `ChangesBesideALostSiteTest.whichShouldNot…` |
 | new | [A lost site's misdated fact](a-change-after-a-write-off-dropped-the-unclosed-facts.md) bars changes of programs that never read it | `ChangesBesideALostSiteTest.norDoesOneOf…` |
+| new | [A second write-off](a-second-write-off-takes-a-state-for-lost.md) takes a program's state for lost | `ChangesBesideALostSiteTest.norIfTheFirstSiteHadClosed` |
+| new | [Guards fill the catalog](guards-ran-out-after-four-tables.md), and a table gets 409 | `TablesThatMoveTotalsTest.theGuardsOfThreeDailyReports…` |
+| new | [A table that only shortens a top's window](a-table-gave-a-top-a-second-value.md) gets 422 | `TablesThatMoveTotalsTest.butNotOneThatOnlyShortens…` |
 | new | [A twin that restarts beside a silent depot](a-resharding-beside-a-silent-depot-kept-every-fact.md) keeps every fact | `ReshardingTest.andAfterATwinHasRestarted…` |
 | N61 | A finished pickup that was due next year bars every change of a program that waits at the depots | `RefusalsOfChangesTest.butAFinishedPickup…` |
 | N41 | Answers wait for depots or streams that they do not need | `CrowdedPaceTest.andSoItDoesWithNoRoomAtAll` and three in `NeedlessWaitsTest`, which were there already |

@@ -3,6 +3,7 @@ package dev.tallymark.simulator;
 import static dev.tallymark.simulator.ScriptedFleet.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallymark.analyzer.lookback.StartPoint;
 import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
@@ -115,6 +116,45 @@ class ChangesBesideALostSiteTest {
         .containsExactly(false, false, true, true);
     assertThat(fleet.answers("t0", programs.get(0))).containsExactly(List.of("here"));
     assertThat(fleet.answers("t0", programs.get(1))).containsExactly(List.of("here"));
+  }
+
+  @Test
+  void aSecondWriteOffDoesNotSuspendAProgramForTheFirst() {
+    checkThatItOutlastsTwoWriteOffs("d000", "d002");
+  }
+
+  @Test
+  @KnownBug("its state is lost")
+  void norIfTheFirstSiteHadClosed() {
+    checkThatItOutlastsTwoWriteOffs("d000", "d001", "d002");
+  }
+
+  /** Between them it moves to the rows of a later program, which have none of d001's log. */
+  private void checkThatItOutlastsTwoWriteOffs(String... closing) {
+    Deployment program = ann.deploy("p", ANYWHERE);
+    fleet.scan("before", "d001", 30 * HOUR, "arrive");
+    fleet.close(34 * HOUR, closing);
+    assertThat(ann.replace(program, ANYWHERE.replace("10h", "11h"), 35 * HOUR))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    fleet.close(36 * HOUR, closing);
+    fleet.world.run(30_000);
+    burn();
+    writeOff();
+    closeTheOthers(100 * HOUR);
+    ann.deploy("later", edited(ANYWHERE), StartPoint.hidingBefore(100 * HOUR));
+    closeTheOthers(150 * HOUR);
+    closeTheOthers(200 * HOUR);
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of("before"));
+
+    ScriptedFleet.site("d002").forEach(node -> fleet.member(node).crash());
+    fleet.catalog.apply(new Change.WriteOffSite("d002", "flood", "admin"));
+    fleet.world.run(30_000);
+    fleet.scan("after", "d000", 210 * HOUR, "arrive");
+    fleet.close(250 * HOUR, "d000");
+    fleet.world.run(30_000);
+
+    assertThat(fleet.tally("t0").node().suspended(ann.now("p"))).isEmpty();
+    assertThat(fleet.answers("t0", program)).containsExactly(List.of("before"), List.of("after"));
   }
 
   @Test

@@ -8,11 +8,13 @@ import dev.tallymark.engine.Values;
 import dev.tallymark.language.Language;
 import dev.tallymark.language.core.Schema;
 import dev.tallymark.language.core.Source;
+import dev.tallymark.node.fleet.Catalog;
 import dev.tallymark.node.fleet.Change;
 import dev.tallymark.node.fleet.Deployment;
 import dev.tallymark.tally.replace.ReplaceOutcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,12 @@ class TablesThatMoveTotalsTest {
       .decl o(parcel: symbol, scans: number) .output o
       o(p, n) :- scan{parcel: p, at: t, status: "new"}, order(p, x), t < x,
           n = count : { scan{parcel: p, at: u}, t < u, u <= x }.
+      """;
+  private static final String LAST_SCAN =
+      """
+      .decl o(parcel: symbol, last: time) .output o
+      o(p, n) :- scan{parcel: p, depot: d, at: t, status: "new"}, span(d, h), h <= 1d,
+          n = top(1) u : { scan{parcel: p, at: u}, t <= u, u <= t + h }.
       """;
   private static final String WEEKDAYS =
       """
@@ -81,14 +89,7 @@ class TablesThatMoveTotalsTest {
   void aTableThatWouldGiveATopASecondValueIsRefused() {
     List<Object> other = List.of("d001", 3 * HOUR);
     ann.putTable("span", List.of(List.of("d000", 3 * HOUR), other));
-    Deployment program =
-        ann.deploy(
-            "p",
-            """
-            .decl o(parcel: symbol, last: time) .output o
-            o(p, n) :- scan{parcel: p, depot: d, at: t, status: "new"}, span(d, h), h <= 1d,
-                n = top(1) u : { scan{parcel: p, at: u}, t <= u, u <= t + h }.
-            """);
+    Deployment program = ann.deploy("p", LAST_SCAN);
     scans("finished", 1, 5);
     scans("open", 9, 15);
     close(10);
@@ -100,6 +101,23 @@ class TablesThatMoveTotalsTest {
     assertThat(fleet.rows(program))
         .as("the tops")
         .containsExactlyInAnyOrder(List.of("finished", HOUR), List.of("open", 9 * HOUR));
+  }
+
+  @Test
+  @KnownBug("a table that shortens it")
+  void butNotOneThatOnlyShortensItsWindow() {
+    List<Object> other = List.of("d001", 3 * HOUR);
+    ann.putTable("span", List.of(List.of("d000", 3 * HOUR), other));
+    Deployment program = ann.deploy("p", LAST_SCAN);
+    scans("finished", 1, 5);
+    close(10);
+
+    assertThat(ann.putTable("span", List.of(List.of("d000", 2 * HOUR), other)))
+        .as("a table that shortens it")
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    close(60);
+
+    assertThat(fleet.rows(program)).containsExactly(List.of("finished", HOUR));
   }
 
   @Test
@@ -192,6 +210,30 @@ class TablesThatMoveTotalsTest {
     close(150);
 
     assertThat(fleet.rows(program)).containsExactly(List.of("P", 1L));
+  }
+
+  /** Thirty reports fill the catalog by themselves, but take over a minute to plan. */
+  @Test
+  @KnownBug("a table that moves a zone")
+  void theGuardsOfThreeDailyReportsFitIntoATenthOfTheCatalog() {
+    put("zone", "UTC");
+    List.of("a", "b", "c").forEach(name -> ann.deploy(name, WEEKDAYS));
+    String large = ".decl o(n: number) .output o o(1). // " + "x".repeat(254_000);
+    var admin = new Change.Caller("admin", true, Optional.empty());
+    for (int other = 0; other < 42; other++) {
+      var add = new Change.AddProgram("other" + other, large, 0, true);
+      assertThat(fleet.nodes.catalog.apply(new Change.ByCaller(admin, add)))
+          .isEqualTo(Catalog.Outcome.CHANGED);
+    }
+    scans("P", 1);
+    close(2);
+    assertThat(ann.putTable("zone", List.of(List.of("d000", "UTC"), List.of("d001", "UTC"))))
+        .isInstanceOf(ReplaceOutcome.Done.class);
+    close(3);
+
+    assertThat(ann.putTable("zone", List.of(List.of("d000", "America/New_York"))))
+        .as("a table that moves a zone")
+        .isInstanceOf(ReplaceOutcome.Done.class);
   }
 
   @Test
