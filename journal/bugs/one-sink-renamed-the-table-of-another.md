@@ -8,4 +8,4 @@
 
 **Fix.** A sink renames only a table that lies beside one of its own program's. Otherwise it stops before it has changed anything, and asks for another `--schema`.
 
-**Test.** A step of `StateOutputIT`. **Cost.** None.
+**Test.** A step of `StateOutputIT`. Without the fix it fails, since the second sink does not stop. **Cost.** None.
