@@ -331,6 +331,7 @@ Models wrote the code and these entries, and the testers and readers that they m
 
 ## Testing
 - [Ten thousand seeds of formats 11](ten-thousand-seeds-of-formats-11.md)
+- [The last checks of formats 11](the-last-checks-of-formats-11.md)
 - [The long checks of formats 11, a first time](the-long-checks-of-formats-11.md)
 - [Overloads are checked on real processes, against SQLite](overloads-are-checked-on-real-processes.md)
 - [The checks after the first speed work of formats 10](the-checks-after-the-first-speed-work-of-formats-10.md)

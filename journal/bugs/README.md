@@ -264,6 +264,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [A row that waited at the gate was taken for late](a-row-at-the-gate-was-taken-for-late.md)
 
 ## Tally nodes and the catalog
+- [A second write-off takes a state for lost](a-second-write-off-takes-a-state-for-lost.md)
 - [Twins copied a runaway back and forth](twins-copied-a-runaway-back-and-forth.md)
 - [Readers stayed suspended after a lost office](readers-stayed-suspended-after-a-lost-office.md)
 - [A restarted node waited for the close of a lost site](a-restarted-node-waited-for-a-lost-sites-close.md)
