@@ -11,7 +11,7 @@ Half as much would have told more. [The first time](the-long-checks-of-formats-1
 | `bin/tallymark demo` in a fresh clone | passed |
 | a release, unpacked elsewhere and run with no JDK named | The main job over 7,479 scans from a CSV file gave the 2,753 alerts of a model in Python |
 | `main-job`, `room`, `late-scans`, `no-barrier`, `far-deadlines`, `differential`, `small-limits`, `power-cuts`, `depot-model`, `changes-on-fleets`, `overloads`, seed 64 | passed |
-| `reshard`, seed 64 | **failed:** one alert came 1,548 ms late, for a limit of 1,000, on the fullest cores. It passed a second time, at a load under 60 |
+| `reshard`, seed 64 | **failed:** one alert came 1,548 ms late, for a limit of 1,000, on the fullest cores. It passed a second time, on quieter cores |
 | `promises`, seed 6401 | 31 of 37 scenarios broke no promise, and **six did** |
 | `forgeries` | 122 of 123 were caught on those records, and **one was missed** |
 | new seeds | **5 of 2,500 failed** |
@@ -70,7 +70,7 @@ The row from before a question's start, which seed 5301 had shown, is traced. A 
 ## A hundred depots
 
 Its readers now have [processes of their own](../lab/checks/promises/readers.py), and took a quarter of a core. But its 12 cores were full, two thirds of them with the depots' 300 nodes.
-It healed within a minute after each of eight episodes. After all tally nodes were killed during a resharding, eight nodes were unwell 129 s later, and a critical program's progress stood still for six minutes, beside a thin line that was full. 16 calls, most of them deploys, ran out of patience.
+It healed within a minute after each of eight episodes. After all tally nodes were killed during a resharding, eight nodes were unwell 129 s later, and a critical program's progress stood still for six minutes, beside a thin line that was full. 16 calls ran out of patience, six deploys among them.
 We ended it after 23 minutes, since it could not have been judged in time. **So this run has now failed or been undecided twice.** It needs the whole machine for an hour.
 
 ## Against 9e5374a43
